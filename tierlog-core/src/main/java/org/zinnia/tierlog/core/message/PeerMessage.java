@@ -306,6 +306,9 @@ public sealed interface PeerMessage extends Encodable {
   /** Asks a relay parent to push nothing for a lease, or to resume. */
   record RelayPause(EngineId engine, boolean isPaused) implements Scoped {}
 
+  /** Asks a neighbour to push a lane's batches for a lease, or to stop. */
+  record RelaySubscription(EngineId engine, boolean isActive) implements Scoped {}
+
   /** Precedes a pushed batch. Its receiver answers with a {@link RelayEcho}. */
   record RelayProbe(EngineId engine, long sentMs) implements Scoped {
     @Override

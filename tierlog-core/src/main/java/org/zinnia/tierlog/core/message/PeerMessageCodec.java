@@ -66,6 +66,7 @@ public final class PeerMessageCodec {
   private static final int RELAY_REPORT = 23;
   private static final int PUSHED_CHUNK = 55;
   private static final int PULLED_CHUNK = 56;
+  private static final int RELAY_SUBSCRIPTION = 57;
   private static final int PROMOTION_REQUEST = 40;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
@@ -115,6 +116,8 @@ public final class PeerMessageCodec {
       case LaneCommit m -> out.writeByte(LANE_COMMIT).write(m.certificate());
       case PeerMessage.RelayPause m ->
           out.writeByte(RELAY_PAUSE).write(m.engine()).writeBoolean(m.isPaused());
+      case PeerMessage.RelaySubscription m ->
+          out.writeByte(RELAY_SUBSCRIPTION).write(m.engine()).writeBoolean(m.isActive());
       case PeerMessage.PushedChunk m -> m.encodeFields(out.writeByte(PUSHED_CHUNK));
       case PeerMessage.PulledChunk m ->
           out.writeByte(PULLED_CHUNK).write(m.engine()).writeInt(m.offset()).writeBytes(m.bytes());
@@ -212,6 +215,8 @@ public final class PeerMessageCodec {
       case SYNC -> new PeerMessage.Sync(SyncMessageCodec.decode(in));
       case LANE_COMMIT -> new LaneCommit(QuorumCertificate.decode(in));
       case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());
+      case RELAY_SUBSCRIPTION ->
+          new PeerMessage.RelaySubscription(EngineId.decode(in), in.readBoolean());
       case PUSHED_CHUNK -> PeerMessage.PushedChunk.decodeFields(in);
       case PULLED_CHUNK ->
           new PeerMessage.PulledChunk(

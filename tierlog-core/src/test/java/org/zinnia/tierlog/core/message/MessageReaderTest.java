@@ -112,6 +112,7 @@ class MessageReaderTest {
           new EvidenceReport(evidence),
           new PeerMessage.RelayPause(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref, 1, new PrefixDigest(5, ref.hash())),
+          new PeerMessage.RelaySubscription(LANE, true),
           new PeerMessage.PulledChunk(LANE, 3, Bytes.encodeUtf8("chunk")),
           new PeerMessage.PushedChunk(
               LANE, batch.getView(), 2, 3, Bytes.encodeUtf8("chunk"), Bytes.wrap(new byte[64])),

@@ -4,9 +4,9 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
- * How long a replica waits for a relay parent before it fetches. A batch that arrives twice shows
- * that it was only queued, and fetching such batches would lengthen the queues. Each duplicate
- * therefore lengthens the delay, as a spurious retransmission does in TCP.
+ * How long a replica waits for a relay parent before it fetches. A push that overtakes the answer
+ * shows that the batch was only queued, and fetching such batches would lengthen the queues. Each
+ * duplicate therefore lengthens the delay, as a spurious retransmission does in TCP.
  */
 public final class RepairDelay {
   private static final int MAX_EXPONENT = 3;

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -20,6 +21,13 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * {@link Lane}, by relay or else by repair.
  */
 public final class Dissemination {
+  /**
+   * One neighbour may subscribe to the number of lanes divided by this, which bounds the upload.
+   */
+  private static final int SUBSCRIPTION_SHARE_DIVISOR = 4;
+
+  private final int self;
+  private final List<Lane> lanes;
   private final int ownLane;
   private final List<RelayTopologyHistory> topologies;
   private final List<LaneRuntime> runtimes;
@@ -33,6 +41,8 @@ public final class Dissemination {
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment) {
     Epoch epoch = environment.epoch();
+    this.self = outbox.getSelf();
+    this.lanes = environment.lanes();
     this.ownLane = epoch.getLane(outbox.getSelf());
     this.gossip = new TipGossip(clock, outbox, epoch, environment.lanes());
     this.topologies =
@@ -54,7 +64,8 @@ public final class Dissemination {
                         misbehavior,
                         environment,
                         lane,
-                        topologies.get(lane.getIndex())))
+                        topologies.get(lane.getIndex()),
+                        gossip::isNeighbor))
             .toList();
   }
 
@@ -73,7 +84,11 @@ public final class Dissemination {
 
   /** Handles a message of one lane. */
   public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    getRuntime(message).onMessage(sender, message, bundles);
+    if (message instanceof PeerMessage.RelaySubscription subscription) {
+      onSubscription(sender, subscription);
+    } else {
+      getRuntime(message).onMessage(sender, message, bundles);
+    }
   }
 
   public void onLaneTips(int sender, PeerMessage.LaneTips tips) {
@@ -106,6 +121,24 @@ public final class Dissemination {
   /** Offers the held commits to this replica's neighbours, if that is due. */
   public void pollGossip() {
     gossip.poll();
+  }
+
+  /** A neighbour that is refused goes on fetching. */
+  private void onSubscription(int sender, PeerMessage.RelaySubscription subscription) {
+    if (!gossip.isNeighbor(sender)) {
+      return;
+    }
+    Relay relay = getRuntime(subscription).getRelay();
+    long otherCount =
+        runtimes.stream()
+            .map(LaneRuntime::getRelay)
+            .filter(other -> !other.equals(relay) && other.isSubscribed(sender))
+            .count();
+    relay.setSubscribed(
+        sender,
+        subscription.isActive()
+            && otherCount * SUBSCRIPTION_SHARE_DIVISOR < lanes.size()
+            && lanes.get(ownLane).getLeader() != self);
   }
 
   private LaneRuntime getRuntime(PeerMessage.Scoped message) {

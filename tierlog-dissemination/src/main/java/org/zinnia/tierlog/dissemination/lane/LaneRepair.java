@@ -108,9 +108,7 @@ final class LaneRepair {
   void onDelivery(int sender, BatchDelivery delivery) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
-    if (isDuplicate && delivery.proposal().getBatch().hasContent()) {
-      delay.onDuplicateBatch();
-    }
+
     if (delivery.pulled()) {
       fetcher.onAnswerPart(sender, delivery.body().getLength());
       onFetched(sender, delivery.proposal(), isDuplicate);
@@ -281,6 +279,8 @@ final class LaneRepair {
     if (!isDuplicate) {
       isRelayBehind = true;
       fetcher.onProgress(sender);
+    } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= pushedHeight) {
+      delay.onDuplicateBatch();
     }
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.dissemination.lane;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -14,8 +15,8 @@ import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
+import org.zinnia.tierlog.dissemination.relay.PushSources;
 import org.zinnia.tierlog.dissemination.relay.Relay;
-import org.zinnia.tierlog.dissemination.relay.RelayParentPauses;
 import org.zinnia.tierlog.dissemination.relay.RelayReporter;
 import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.Checks;
@@ -38,8 +39,9 @@ final class LaneRuntime {
   private final LaneEnvironment environment;
   private final Lane lane;
   private final RelayTopologyHistory topologies;
+  private final IntPredicate isNeighbor;
   private final Relay relay;
-  private final RelayParentPauses pauses;
+  private final PushSources sources;
   private final OrphanBuffer orphans;
   private final BatchReceiver receiver;
   private final ChunkAssembler assembler;
@@ -56,7 +58,8 @@ final class LaneRuntime {
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment,
       Lane lane,
-      RelayTopologyHistory topologies) {
+      RelayTopologyHistory topologies,
+      IntPredicate isNeighbor) {
     Epoch epoch = environment.epoch();
     ValidatorSet committee = lane.getCommittee();
     this.clock = clock;
@@ -65,9 +68,9 @@ final class LaneRuntime {
     this.environment = environment;
     this.lane = lane;
     this.topologies = topologies;
+    this.isNeighbor = isNeighbor;
     this.relay = new Relay(clock, outbox, epoch, committee, topologies);
-    this.pauses =
-        new RelayParentPauses(clock, outbox, epoch.getParameters(), committee.getEngine());
+    this.sources = new PushSources(clock, outbox, epoch.getParameters(), committee.getEngine());
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
@@ -160,8 +163,12 @@ final class LaneRuntime {
   boolean isExpected(int sender, BatchDelivery delivery) {
     return delivery.pulled()
         ? repair.isExpected(sender)
-        : (sender == lane.getLeader() || topologies.isRelayParent(sender))
+        : (sender == lane.getLeader() || isPushSource(sender))
             && lane.getChain().getQuotas().mayPush(sender);
+  }
+
+  Relay getRelay() {
+    return relay;
   }
 
   /** Reports the certificate of a batch that a neighbour holds. */
@@ -185,9 +192,7 @@ final class LaneRuntime {
     if (voter != null) {
       voter.poll();
     }
-    if (!isCatchingUp) {
-      pauses.resumeAll();
-    }
+    sources.poll(isCatchingUp);
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
@@ -196,7 +201,7 @@ final class LaneRuntime {
 
   private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
     if (chunk.view().equals(lane.getView())
-        && (sender == lane.getLeader() || topologies.isRelayParent(sender))
+        && (sender == lane.getLeader() || isPushSource(sender))
         && assembler.addPushedChunk(sender, chunk)) {
       lane.onChunk(chunk);
       repair.onPushedChunk();
@@ -209,13 +214,12 @@ final class LaneRuntime {
       return;
     }
     Proposal proposal = delivery.proposal();
+    boolean isNew = !lane.getChain().hasReached(proposal.getRef());
     boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
-    Arrival arrival = new Arrival(sender, proposal, delivery.body(), bundles, isRelayed, 0);
-    if (delivery.chunkedBytes() > 0) {
-      if (lane.getChain().hasReached(proposal.getRef())) {
-        repair.onDelivery(sender, delivery);
-        return;
-      }
+    Arrival arrival = null;
+    if (delivery.chunkedBytes() == 0) {
+      arrival = new Arrival(sender, proposal, delivery.body(), bundles, isRelayed, 0);
+    } else if (isNew) {
       BatchBody body = assembler.assembleBody(sender, delivery, bundles);
       if (body == null) {
         return;
@@ -225,8 +229,24 @@ final class LaneRuntime {
           new Arrival(
               sender, proposal, body.getEncoding(), body.getBundles(), isRelayed, pushedBytes);
     }
+    updateSources(sender, delivery, isNew);
     repair.onDelivery(sender, delivery);
-    receiver.addBatch(arrival);
+    if (arrival != null) {
+      receiver.addBatch(arrival);
+    }
+  }
+
+  private void updateSources(int sender, BatchDelivery delivery, boolean isNew) {
+    if (!delivery.pulled() && (sender == lane.getLeader() || topologies.isRelayParent(sender))) {
+      boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
+      sources.onParentPush(sender, !isNew && !isNewest);
+    } else if (isNew && isNeighbor.test(sender) && !environment.isCatchingUp().getAsBoolean()) {
+      sources.onFirstDelivery(sender);
+    }
+  }
+
+  private boolean isPushSource(int member) {
+    return sources.isSubstitute(member) || topologies.isRelayParent(member);
   }
 
   /** A voter takes a batch from its leader, and every replica takes one from its relay parent. */
@@ -236,9 +256,9 @@ final class LaneRuntime {
         (voter != null && sender == lane.getCommittee().getLeader(proposal.getView()))
             ? voter.acceptProposal(
                 sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
-            : topologies.isRelayParent(sender);
+            : isPushSource(sender);
     if (voter == null && environment.isCatchingUp().getAsBoolean()) {
-      pauses.pauseRelayParent(sender);
+      sources.pauseRelayParent(sender);
     }
     return isAuthorized && lane.getChain().getQuotas().mayPush(sender);
   }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.dissemination.relay;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ public final class Relay {
 
   /** When each pause expires, by member. */
   private final Map<Integer, Long> pauseEndsMs = new HashMap<>();
+
+  /** When each subscription expires, by member. */
+  private final Map<Integer, Long> subscriptionEndsMs = new LinkedHashMap<>();
 
   private final List<Push> deferred = new ArrayList<>();
   private final Deadline deferralEnd;
@@ -83,16 +87,7 @@ public final class Relay {
     if (proposer != outbox.getSelf()) {
       announceTopology(route, route.receivers());
     }
-    RelayTopology topology = route.topology();
-    if (topology != null && topology.viewCertificate() != null && isLarge(batch)) {
-      // A view change leaves a backlog, and no upload to spare for the dead.
-      // A lying leader can call anyone absent, so the receiver's echoes overrule it.
-      receivers.removeIf(
-          member ->
-              topology.roles().absentMembers().get(member)
-                  && !committee.contains(member)
-                  && !upload.pollAlive(member));
-    }
+
     upload.beforePush(receivers, batch.getBatch().byteCount());
     defer(receivers, delivery);
     if (batch.getBatch().hasContent()) {
@@ -144,6 +139,14 @@ public final class Relay {
     pauseEndsMs.put(member, isPaused ? clock.getNowMs() + getLeaseMs(parameters) : 0);
   }
 
+  public void setSubscribed(int member, boolean isActive) {
+    subscriptionEndsMs.put(member, isActive ? clock.getNowMs() + getLeaseMs(parameters) : 0);
+  }
+
+  public boolean isSubscribed(int member) {
+    return subscriptionEndsMs.getOrDefault(member, 0L) > clock.getNowMs();
+  }
+
   public void poll() {
     if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
       flush();
@@ -153,6 +156,7 @@ public final class Relay {
   private Set<Integer> listReceivers(RelayTopologyHistory.Route route) {
     Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
     receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > clock.getNowMs());
+    subscriptionEndsMs.keySet().stream().filter(this::isSubscribed).forEach(receivers::add);
 
     return receivers;
   }

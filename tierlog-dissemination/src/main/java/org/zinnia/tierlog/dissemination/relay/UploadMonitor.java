@@ -43,7 +43,6 @@ final class UploadMonitor {
     long probedMs = Long.MIN_VALUE;
     int delayMs;
     long sampleExpiryMs = Long.MIN_VALUE;
-    long echoedMs = Long.MIN_VALUE;
 
     /** Until when the last probe's echo is awaited. */
     long echoDeadlineMs = Long.MIN_VALUE;
@@ -75,18 +74,6 @@ final class UploadMonitor {
     }
   }
 
-  /**
-   * Keeps probing {@code receiver}, and returns whether it has answered in the last two timeouts.
-   */
-  boolean pollAlive(int receiver) {
-    long nowMs = clock.getNowMs();
-    Path path = getPath(receiver);
-    if (path.echoDeadlineMs <= nowMs && path.probedMs <= nowMs - timing.laneTimeoutMs() / 2) {
-      sendProbe(path);
-    }
-    return path.echoedMs > nowMs - 2L * timing.laneTimeoutMs();
-  }
-
   void onEcho(int sender, PeerMessage.RelayEcho echo) {
     cancelProbesAfterPause();
     long nowMs = clock.getNowMs();
@@ -97,7 +84,7 @@ final class UploadMonitor {
     int roundTripMs = (int) (nowMs - path.probedMs);
     path.echoDeadlineMs = Long.MIN_VALUE;
     path.minRoundTripMs = Math.min(path.minRoundTripMs, roundTripMs);
-    path.echoedMs = nowMs;
+
     path.delayMs = roundTripMs - path.minRoundTripMs;
     path.sampleExpiryMs = nowMs + timing.requestTimeoutMs() + path.delayMs;
     wasEchoLate = isLate(path.delayMs);

@@ -54,18 +54,6 @@ class UploadMonitorTest {
     assertThat(fixture.countSentMessages()).isOne();
   }
 
-  @Test
-  void aReceiverIsAliveOnlyWhileItEchoes() {
-    assertThat(monitor.pollAlive(1)).isFalse();
-    setTime(PATH_ROUND_TRIP_MS);
-    monitor.onEcho(1, new PeerMessage.RelayEcho(engine, 0));
-    assertThat(monitor.pollAlive(1)).isTrue();
-
-    setTime(3L * epoch.getTiming().laneTimeoutMs());
-    assertThat(monitor.pollAlive(1)).isFalse();
-    assertThat(fixture.countSentMessages()).isEqualTo(2);
-  }
-
   /** Probes members 1, 2 and so on, whose echoes are late by the ascending {@code delaysMs}. */
   private void probeReceivers(int... delaysMs) {
     long sentMs = fixture.clock.getNowMs();
