@@ -22,6 +22,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -49,16 +50,14 @@ public final class Engine {
   private final Peers peers;
   private final SafetyRules safety;
   private final Pacemaker pacemaker;
-
-  private final CommitTimer commitTimer;
-  private final OverloadTimeoutExtension overloadTimeoutExtension;
-  private final TransferTimeoutExtension transferTimeoutExtension;
+  private final ViewTimer timer;
   private final PauseDetector pauseDetector;
   private final Recovery recovery;
   private final RollCallAggregator rollCallAggregator;
   private final RollCallResponder rollCallResponder;
   private final NoncePool nonces;
   private final Candidacy candidacy;
+  private final LeaderTransfer transfer;
   private final LeaderChangeHistory deposition;
 
   /**
@@ -69,6 +68,9 @@ public final class Engine {
   /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
   private final Deadline nextRepeatedAnswer;
 
+  private final Deadline nextKeepalive;
+
+  private boolean wasLate;
   private QuorumCertificate highest;
   private @Nullable QuorumCertificate highestCommit;
   private Voter voter;
@@ -97,15 +99,12 @@ public final class Engine {
     this.nextRepeatedAnswer = new Deadline(clock);
     this.peers = new Peers(config, host, clock);
     this.safety = new SafetyRules(config, chain, host, state);
+    this.nextKeepalive = new Deadline(clock);
+    this.timer = new ViewTimer(config, clock);
     // Validators pass a boundary within about two round trips of each other.
-    long startDelayMs =
-        stage.isStarting() ? Recovery.getTimeoutMs(config) : 2L * config.roundTripMs();
-    this.pacemaker = new Pacemaker(config, safety, peers, clock, startDelayMs);
-
-    this.commitTimer = new CommitTimer(config, clock);
-    this.overloadTimeoutExtension =
-        new OverloadTimeoutExtension(config.baseTimeoutMs(), host::isOverloaded, clock);
-    this.transferTimeoutExtension = new TransferTimeoutExtension(config.baseTimeoutMs(), clock);
+    timer.deferFirstCommit(2L * config.roundTripMs());
+    timer.deferFirstMessage(config.roundTripMs());
+    this.pacemaker = new Pacemaker(config, safety, peers, clock, timer::onNewRound);
     this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
     this.recovery = new Recovery(config, host, peers, safety, clock, stage);
     this.rollCallAggregator = new RollCallAggregator(config, peers, clock);
@@ -116,6 +115,7 @@ public final class Engine {
     }
     this.nonces = new NoncePool(config, peers, clock);
     this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
+    this.transfer = new LeaderTransfer(config, safety, peers, clock);
     this.deposition = new LeaderChangeHistory(config.baseTimeoutMs(), clock);
     this.followsEarlierEpoch = !stage.isStarting();
     this.highest = state.lock();
@@ -152,11 +152,6 @@ public final class Engine {
   /** Returns whether a quorum has recently found this validator too slow as its leader. */
   public boolean isRecentlyDeposed() {
     return deposition.isRecentlyDeposed();
-  }
-
-  /** Returns how much longer than a timeout this lane's large batches have recently needed. */
-  public long getTransferTimeoutExtensionMs() {
-    return transferTimeoutExtension.getEarnedExtensionMs();
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -330,9 +325,11 @@ public final class Engine {
       return false;
     }
     noteLeaderAlive();
-
+    if (config.usesHubs()) {
+      // Blocks do not queue behind batches, and a keepalive would address every validator.
+      nextKeepalive.restart(config.getKeepaliveIntervalMs());
+    }
     voter.addProposal(message);
-
     return true;
   }
 
@@ -342,10 +339,7 @@ public final class Engine {
    */
   public void onConnectionLost(int member) {
     if (member == getLeader()) {
-      pacemaker.onLeaderLost(getView());
-      if (followsEarlierEpoch) {
-        pacemaker.endStartGrace();
-      }
+      timer.onConnectionLost();
     }
   }
 
@@ -370,11 +364,12 @@ public final class Engine {
       return;
     }
     peers.addVerified(certificate);
-    recovery.checkForRollback(certificate);
+    // The check may raise the stored view, so the roles must have entered that view before it.
     enterView(certificate.getView());
+    recovery.checkForRollback(certificate);
     if (certificate.isAbove(highest)) {
       if (certificate.getView().round() > highest.getView().round()) {
-        pacemaker.onFirstCertificate(certificate.getView());
+        recordProgress(certificate.getView());
       }
       highest = certificate;
       if (termChange != null) {
@@ -387,8 +382,8 @@ public final class Engine {
       if (proposer != null) {
         deposition.onLedCommit();
       }
-      pacemaker.onCommit(certificate.getView(), recovery.isRecovered());
-      commitTimer.onCommit(getCommittedHeight());
+      recordProgress(certificate.getView());
+      transfer.onCommit(certificate);
       recovery.onNewCommit();
       if (recovery.getStage() == RecoveryStage.NONCE_COMMITTED) {
         rollCallResponder.onFreshCommit();
@@ -404,9 +399,6 @@ public final class Engine {
   public void onCommitted(Proposal proposal) {
     nonces.onCommitted(proposal);
     rollCallAggregator.onCommitted(proposal);
-    if (config.usesKeepalives()) {
-      transferTimeoutExtension.onCommitted(proposal.getBatch().byteCount());
-    }
     if (highestCommit != null && getCommittedHeight() >= proposal.getHeight()) {
       recovery.onCommitted(proposal, highestCommit);
     }
@@ -438,30 +430,70 @@ public final class Engine {
     boolean wasPaused = pauseDetector.pollRecentPause();
     if (recovery.mayLead()) {
       pollLeadership(!wasPaused && !host.isDiskHung());
-    } else if (isFirstViewUnused()) {
-      stepDown.pollRecoveringLeader();
     }
-    stepDown.poll(
-        pacemaker.getRound(),
-        (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung());
-    boolean isNonceOverdue = nonces.pollWatch(getLeader());
-    if (wasPaused || !recovery.maySendTimeoutVote() || host.isBodyArriving()) {
-      return;
+    boolean canLead =
+        (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung();
+    stepDown.poll(pacemaker.getRound(), canLead);
+    if (canLead && getLeader() == config.self()) {
+      pollKeepalive();
     }
-    long extensionMs =
-        Math.max(
-                overloadTimeoutExtension.pollExtensionMs(),
-                transferTimeoutExtension.getExtensionMs())
-            + config.computeSyncExtensionMs(host.getMedianSyncMs());
-    pacemaker.poll(
-        stepDown.hasLeaderResigned(pacemaker.getRound())
-            || (getView().round() == pacemaker.getRound() && commitTimer.isLeaderSlow(extensionMs)),
-        // The first leader may start later, so it has two timeouts.
-        stepDown.isLeaderSilent(pacemaker.getRound())
-            && (!isFirstViewUnused() || !recovery.isStarting()),
-        isNonceOverdue || host.isLeaderCensoring() || host.hasMisbehaved(getLeader()),
-        extensionMs,
-        this::getProgress);
+    boolean isTimeoutVoteDue = pollTimeout();
+    if (!wasPaused && recovery.maySendTimeoutVote()) {
+      pacemaker.poll(isTimeoutVoteDue, this::getProgress);
+      if (!isTimeoutVoteDue && recovery.isRecovered()) {
+        transfer.poll(this::getProgress);
+      }
+    }
+    checkInvariants();
+  }
+
+  /** Only the leader can tell for how long its proposals have been queueing on its own link. */
+  private void pollKeepalive() {
+    boolean isLate = timer.isCertificateLate(highest.getProposal().height());
+    if (nextKeepalive.hasExpired() || isLate != wasLate) {
+      wasLate = isLate;
+      nextKeepalive.restart(config.getKeepaliveIntervalMs());
+      peers.broadcast(new Keepalive(validators.getEngine(), getView(), isLate));
+    }
+  }
+
+  /** Returns whether this validator has given up on the current round. */
+  private boolean pollTimeout() {
+    if (!followsEarlierEpoch && recovery.isStarting()) {
+      // Validators that have started together cannot vote yet, and a first leader may start later.
+      if (recovery.getStage() != RecoveryStage.NONCE_COMMITTED) {
+        timer.deferFirstCommit(0);
+      }
+      if (isFirstViewUnused()) {
+        timer.deferFirstMessage(0);
+      }
+    }
+    boolean isWorkOverdue = nonces.pollWatch(getLeader()) || host.isLeaderCensoring();
+    boolean isLate = timer.pollLateness(isWorkOverdue, host.getMedianSyncMs());
+    boolean hasFailed = timer.pollSilence() || host.hasMisbehaved(getLeader());
+    return (isLate && !host.isBodyArriving())
+        || (hasFailed && getView().round() == pacemaker.getRound())
+        || stepDown.hasLeaderResigned(pacemaker.getRound());
+  }
+
+  private void checkInvariants() {
+    View view = getView();
+    Checks.checkState(view.round() <= pacemaker.getRound(), "view %s is above the round", view);
+    Checks.checkState(
+        getLeader() == validators.getLeader(view), "the voter does not follow view %s", view);
+    Checks.checkState(
+        proposer == null || claim == null, "view %s is both claimed and established", view);
+    Checks.checkState(
+        (proposer == null && claim == null) || getLeader() == config.self(),
+        "this validator acts as the leader of another's view %s",
+        view);
+  }
+
+  private void recordProgress(View view) {
+    if (view.round() == pacemaker.getRound()) {
+      timer.onProgress(getCommittedHeight());
+      pacemaker.onProgress();
+    }
   }
 
   private Voter createVoter(View view) {
@@ -472,7 +504,7 @@ public final class Engine {
   /** A vote leaves after its sync, by which time its view may have ended or its commit arrived. */
   private void timeCommit(VoteStatement vote) {
     if (vote.view().equals(getView()) && vote.proposal().height() > getCommittedHeight()) {
-      commitTimer.onVote(vote.proposal().height());
+      timer.onVote(vote.proposal().height());
     }
   }
 
@@ -523,6 +555,7 @@ public final class Engine {
     if (getView().isAbove(heartbeat.highest().getView())) {
       answerLowerLeader(sender, heartbeat.highest().getView());
     } else if (sender == getLeader()) {
+      nextKeepalive.restart(config.getKeepaliveIntervalMs());
       noteLeaderAlive();
       if (config.usesCommitVotes()
           && heartbeat.highest().equals(highest)
@@ -533,9 +566,8 @@ public final class Engine {
   }
 
   private void onKeepalive(int sender, Keepalive keepalive) {
-    if (config.usesKeepalives() && sender == getLeader() && keepalive.view().equals(getView())) {
-      stepDown.onLeaderAlive();
-      transferTimeoutExtension.onKeepalive(keepalive.byteCount());
+    if (sender == getLeader() && keepalive.view().equals(getView())) {
+      timer.onKeepalive(keepalive.isLate());
     }
   }
 
@@ -545,10 +577,10 @@ public final class Engine {
   }
 
   private void noteLeaderAlive() {
-    stepDown.onLeaderAlive();
+    timer.onLeaderMessage();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
     if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
-      pacemaker.onIdleLeader(getView());
+      recordProgress(getView());
     }
   }
 
@@ -572,10 +604,7 @@ public final class Engine {
 
   private void onTimeoutVote(int sender, TimeoutVote timeoutVote) {
     onProgress(sender, timeoutVote.progress());
-    TimeoutCertificate certificate =
-        termChange != null && timeoutVote.round() > pacemaker.getRound()
-            ? termChange.onTimeoutVote(sender, timeoutVote)
-            : pacemaker.onTimeoutVote(sender, timeoutVote);
+    TimeoutCertificate certificate = collectTimeoutVote(sender, timeoutVote);
     if (certificate != null) {
       // All validators assemble the certificate of a term change, and few may claim its round.
       if (timeoutVote.round() == pacemaker.getRound()) {
@@ -584,6 +613,19 @@ public final class Engine {
       enterRound(certificate);
     }
     peers.send(sender, new Report(getProgress()));
+  }
+
+  private @Nullable TimeoutCertificate collectTimeoutVote(int sender, TimeoutVote vote) {
+    if (vote.round() <= pacemaker.getRound()) {
+      return pacemaker.onTimeoutVote(sender, vote);
+    }
+    if (termChange != null && termChange.getRound() > pacemaker.getRound()) {
+      return termChange.onTimeoutVote(sender, vote);
+    }
+    // Votes that were buffered during a pause rest on this validator's earlier signatures.
+    return recovery.isRecovered() && !pauseDetector.pollRecentPause()
+        ? transfer.onTimeoutVote(sender, vote)
+        : null;
   }
 
   private void onNewView(int sender, NewView newView) {
@@ -596,7 +638,7 @@ public final class Engine {
     } else if (validators.getLeader(view) == sender) {
       QuorumCertificate base = newView.highest();
       if (view.equals(getView()) && !voter.isNew(base)) {
-        stepDown.onLeaderAlive();
+        timer.onLeaderMessage();
         if (nextRepeatedAnswer.restartIfExpired(config.roundTripMs())) {
           voter.repeatAnswer();
         }
@@ -608,7 +650,7 @@ public final class Engine {
             && isGivenUp(safety.getState().lock())) {
           safety.replaceLock(termChange.getBase());
         }
-        stepDown.onLeaderAlive();
+        timer.onLeaderMessage();
         voter.onNewView(base);
       }
     }
@@ -664,9 +706,7 @@ public final class Engine {
 
   private void enterView(View view) {
     if (view.isAbove(getView()) && isUsable(view)) {
-      if (view.round() > getView().round()) {
-        overloadTimeoutExtension.onNewRound();
-        transferTimeoutExtension.onNewRound();
+      if (view.round() > getView().round() && !transfer.hasVoted()) {
         deposition.onNewRound();
       }
       safety.enterView(view);
@@ -677,7 +717,8 @@ public final class Engine {
       proposer = null;
       recovery.onViewChange();
       nonces.onViewChange();
-      commitTimer.onViewChange();
+      timer.onNewView();
+      transfer.onNewView(view);
       clock.requestPoll();
     }
   }

@@ -15,12 +15,6 @@ public record EngineConfig(
   /** How far a proposal may be above its {@code justify}. */
   public static final int PIPELINE_DEPTH = 6;
 
-  /** A commit takes two votes in series, and each waits for the running sync and for its own. */
-  private static final int SYNCS_PER_COMMIT = 4;
-
-  /** A new leader needs a view certificate, a first commit, and the commit of the overdue work. */
-  private static final int SYNC_EXTENSION_COMMITS = 3;
-
   // A long interval means that replicas share cores, so it is shortened by a constant.
   private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
   private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 60;
@@ -48,11 +42,6 @@ public record EngineConfig(
     return !isTopLayer();
   }
 
-  /** Returns true for a lane, whose repeated proposals wait behind the batch that they repeat. */
-  boolean usesKeepalives() {
-    return !isTopLayer();
-  }
-
   int baseTimeoutMs() {
     return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
   }
@@ -70,19 +59,14 @@ public record EngineConfig(
     return baseTimeoutMs() / 2 + getFanOutMs();
   }
 
-  /** Returns the delay from which a commit is slow. It takes two round trips and an interval. */
-  int getSlowCommitMs() {
-    return baseTimeoutMs() - roundTripMs();
+  /** Returns for how long a leader may send nothing before it draws timeout votes. */
+  int getSilenceTimeoutMs() {
+    return (baseTimeoutMs() + getFanOutMs()) / 2;
   }
 
-  /**
-   * Returns for how long a validator whose syncs take {@code syncMs} postpones a timeout vote,
-   * since the leader may be waiting for its votes. A quorum that needs its votes needs its timeout
-   * vote too.
-   */
-  long computeSyncExtensionMs(long syncMs) {
-    long commitDelayMs = SYNCS_PER_COMMIT * syncMs;
-    return commitDelayMs < baseTimeoutMs() ? 0 : SYNC_EXTENSION_COMMITS * commitDelayMs;
+  /** Leaves a round trip of the silence timeout for the retransmission of a lost packet. */
+  int getKeepaliveIntervalMs() {
+    return getSilenceTimeoutMs() / 2;
   }
 
   int roundTripMs() {

@@ -24,8 +24,6 @@ final class LeaderStepDown {
   /** The time that this view's candidate has to bring in the validators of lower views. */
   private final Deadline claimPeriod;
 
-  private final Deadline leaderSilence;
-  private final Deadline nextHeartbeat;
   private final Deadline nextResignation;
   private boolean isConflictReported;
   private long resignedRound = -1;
@@ -37,26 +35,7 @@ final class LeaderStepDown {
     this.leader = config.validators().getLeader(view);
     this.claimPeriod = new Deadline(clock);
     this.nextResignation = new Deadline(clock);
-    this.nextHeartbeat = new Deadline(clock);
-    this.leaderSilence = new Deadline(clock);
     claimPeriod.restart(config.baseTimeoutMs());
-    onLeaderAlive();
-  }
-
-  void onLeaderAlive() {
-    leaderSilence.restart(config.baseTimeoutMs());
-  }
-
-  /** A running leader repeats its claim, proposal or heartbeat at least every half timeout. */
-  boolean isLeaderSilent(long round) {
-    return view.round() == round && leaderSilence.hasExpired();
-  }
-
-  /** Shows that the first view's leader runs, although it may not propose yet. */
-  void pollRecoveringLeader() {
-    if (leader == config.self() && nextHeartbeat.restartIfExpired(config.baseTimeoutMs() / 2)) {
-      peers.broadcast(new EngineMessage.Heartbeat(config.validators().getGenesisCertificate()));
-    }
   }
 
   /** Reports that {@code sender} still acts as the leader of a view below this one. */

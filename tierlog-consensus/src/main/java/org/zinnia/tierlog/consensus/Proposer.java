@@ -168,19 +168,7 @@ final class Proposer {
       // A certificate for the newest proposal covers the others, which a voter can fetch.
       Uncertified newest = uncertified.lastEntry().getValue();
       peers.multicast(member -> !newest.votes().hasShare(member), newest.message());
-      if (config.usesKeepalives()) {
-        sendKeepalive();
-      }
     }
-  }
-
-  private void sendKeepalive() {
-    int byteCount =
-        uncertified.values().stream()
-            .mapToInt(pending -> pending.message().proposal().getBatch().byteCount())
-            .max()
-            .orElseThrow();
-    peers.broadcast(new EngineMessage.Keepalive(config.validators().getEngine(), view, byteCount));
   }
 
   private void tryPropose() {

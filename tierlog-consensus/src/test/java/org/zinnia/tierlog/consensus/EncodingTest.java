@@ -53,7 +53,7 @@ class EncodingTest {
             new NewView(2, progress.timeoutVotes(), commit),
             new ViewAnswer(proposal.viewCertificate().statement(), vote.signature()),
             new ViewConflict(vote.getEngine(), view),
-            new EngineMessage.Keepalive(vote.getEngine(), view, 1000),
+            new EngineMessage.Keepalive(vote.getEngine(), view, true),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),
             new EngineMessage.RollCall(Hash.ZERO, progress),

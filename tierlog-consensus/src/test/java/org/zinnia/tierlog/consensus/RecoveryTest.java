@@ -216,14 +216,14 @@ class RecoveryTest {
   }
 
   @Test
-  void sendsTimeoutVoteWhileRecoveringOnceTheLeaderIsSilentForATimeout() {
+  void sendsTimeoutVoteWhileRecoveringOnceTheLeaderIsSilentForHalfATimeout() {
     QuorumCertificate commit = commitNonce(fixture.genesis, new Nonce(8, 9));
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 4);
     fixture.deliver(leader, fixture.createProposal(View.FIRST, commit));
 
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2 - 1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+    fixture.runFor(1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
   }
 
@@ -251,12 +251,15 @@ class RecoveryTest {
   }
 
   @Test
-  void waitsForAFirstLeaderThatSendsHeartbeatsWhileItRecovers() {
+  void waitsForAFirstLeaderThatSendsKeepalivesWhileItRecovers() {
     completeRollCall(ValidatorFixture.NONCE);
     fixture.runFor(STALL_MS - 1);
-    fixture.deliver(leader, new Heartbeat(fixture.genesis));
+    for (int count = 0; count < 4; count++) {
+      fixture.deliver(
+          leader, new EngineMessage.Keepalive(fixture.validators.getEngine(), View.FIRST, false));
+      fixture.runFor(ValidatorFixture.TIMEOUT_MS / 4 - 1);
+    }
 
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS - 1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
   }
 

@@ -130,13 +130,13 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     }
     mempool.setView(engine.getView(), engine.getLeader());
     publisher.pollReport(engine.getLeader());
-    isBundleOverdue = mempool.pollInclusion();
+    isBundleOverdue = !lane.isDraining() && mempool.pollInclusion();
     if (engine.getLeader() == outbox.getSelf()) {
       mempool.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
     }
     publisher.pollChunks(engine.getView());
     engine.poll();
-    flow.setTransferTimeoutExtensionMs(engine.getTransferTimeoutExtensionMs());
+    flow.setTransferTimeoutExtensionMs(lane.getTransferBackoffMs());
     lane.followView(engine.getView());
     mempool.announceLoad();
   }
@@ -160,6 +160,12 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
+    if (lane.getTransferBackoffMs() > 0
+        && !engine.getHighestCertificate().getView().equals(engine.getView())) {
+      // Chunks of failed views may still fill the links. The first certificate shows that they have
+      // left.
+      return isRequired ? createEmptyPayload(parent) : null;
+    }
     BatchBody body =
         publisher.selectBody(
             engine.getView(),

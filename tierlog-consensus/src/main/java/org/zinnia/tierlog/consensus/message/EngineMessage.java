@@ -121,15 +121,11 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /**
-   * From a lane's leader whose certificate is late. It overtakes the batches in transit.
+   * From a leader that has announced no certificate lately. It overtakes batches and hubs.
    *
-   * @param byteCount the size of the largest batch without a certificate. Nothing proves it.
+   * @param isLate whether one of its proposals has had no certificate for a timeout
    */
-  record Keepalive(EngineId engine, View view, int byteCount) implements EngineMessage {
-    public Keepalive {
-      Checks.checkRange("byteCount", byteCount, 0, Limits.MAX_BATCH_BYTES);
-    }
-
+  record Keepalive(EngineId engine, View view, boolean isLate) implements EngineMessage {
     @Override
     public EngineId getEngine() {
       return engine;

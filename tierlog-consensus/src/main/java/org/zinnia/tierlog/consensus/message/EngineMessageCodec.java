@@ -59,7 +59,7 @@ final class EngineMessageCodec {
       case Vote m -> m.encodeFields(out.writeByte(VOTE));
       case Heartbeat m -> out.writeByte(HEARTBEAT).write(m.highest());
       case Keepalive m ->
-          out.writeByte(KEEPALIVE).write(m.engine()).write(m.view()).writeInt(m.byteCount());
+          out.writeByte(KEEPALIVE).write(m.engine()).write(m.view()).writeBoolean(m.isLate());
       case TimeoutVote m ->
           out.writeByte(TIMEOUT_VOTE)
               .writeLong(m.round())
@@ -108,7 +108,7 @@ final class EngineMessageCodec {
       case PROPOSE -> new Propose(Proposal.decode(in), in.readOptional(ViewCertificate::decode));
       case VOTE -> Vote.decodeFields(in);
       case HEARTBEAT -> new Heartbeat(QuorumCertificate.decode(in));
-      case KEEPALIVE -> new Keepalive(EngineId.decode(in), View.decode(in), in.readInt());
+      case KEEPALIVE -> new Keepalive(EngineId.decode(in), View.decode(in), in.readBoolean());
       case TIMEOUT_VOTE -> new TimeoutVote(in.readLong(), readSignature(in), Progress.decode(in));
       case ROUND_START -> new RoundStart(Progress.decode(in));
       case REPORT -> new Report(Progress.decode(in));

@@ -80,6 +80,11 @@ public final class TransferProgress {
     deadlineMs = Long.MIN_VALUE;
   }
 
+  /** Returns how much longer than at the minimum speed the backoff lets a megabyte take. */
+  public long getBackoffMs() {
+    return clock.getNowMs() < backoffResetMs ? 1000L * ((1 << backoffExponent) - 1) : 0;
+  }
+
   /** Returns true until a timeout after the last timely chunk, which covers the batch's votes. */
   public boolean isArriving() {
     return !clock.isDue(deadlineMs);

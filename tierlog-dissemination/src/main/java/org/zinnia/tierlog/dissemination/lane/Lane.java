@@ -43,6 +43,7 @@ public final class Lane {
   private boolean isSuspended;
   private View view;
   private int leader;
+  private boolean hasBatchOfView;
   private boolean hasNewViewSinceOrdered;
   private long orderedByteCount;
   private long lastContentMs = Long.MIN_VALUE / 2;
@@ -148,6 +149,19 @@ public final class Lane {
     return transferProgress.isArriving();
   }
 
+  /** Returns 0 unless leaders have recently failed to send a large bundle at the minimum speed. */
+  public long getTransferBackoffMs() {
+    return transferProgress.getBackoffMs();
+  }
+
+  /**
+   * Returns whether links have proved too slow for a large bundle, and no batch of the new leader
+   * has arrived yet. A copy for each such leader would fill the links faster than they drain.
+   */
+  public boolean isDraining() {
+    return !hasBatchOfView && getTransferBackoffMs() > 0;
+  }
+
   /** Reports a verified chunk of the current view. */
   void onChunk(PeerMessage.PushedChunk chunk) {
     transferProgress.onChunk(chunk, chain.getRoot().height());
@@ -222,12 +236,14 @@ public final class Lane {
       view = proven;
       hasNewViewSinceOrdered = true;
       leader = committee.getLeader(proven);
+      hasBatchOfView = false;
       transferProgress.onNewView();
     }
   }
 
   /** Adds a batch that is stored at {@code position}, and whose parent is held. */
   public void addBatch(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
+    hasBatchOfView |= proposal.getView().equals(view);
     chain.add(source, proposal, position, bundles);
     if (!bundles.isEmpty()) {
       lastContentMs = clock.getNowMs();

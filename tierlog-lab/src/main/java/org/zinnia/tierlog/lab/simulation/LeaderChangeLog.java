@@ -64,6 +64,9 @@ final class LeaderChangeLog implements Observer {
         (engine, rounds) -> {
           ValidatorSet validators = cluster.getValidators(engine);
           int previousLeader = validators.getLeader(View.FIRST);
+          long previousStartMs = 0;
+          long transferDelayMs =
+              cluster.getEpoch(engine.epoch()).getTiming().computeTransferDelayMs();
           for (Round round : rounds.values()) {
             int leader = validators.getLeader(round.view);
             changes.add(
@@ -73,7 +76,11 @@ final class LeaderChangeLog implements Observer {
                     round.view,
                     previousLeader,
                     leader,
-                    round.firstProposalMs == null ? null : round.firstProposalMs - originMs));
+                    round.firstProposalMs == null ? null : round.firstProposalMs - originMs,
+                    validators.isPreferredLeader(leader, previousLeader)
+                        && round.view.candidate() == 0
+                        && round.startMs - previousStartMs >= transferDelayMs));
+            previousStartMs = round.startMs;
             previousLeader = leader;
           }
         });

@@ -77,6 +77,7 @@ public record LoadResult(
    * @param timeMs from the start of the fault
    * @param leader of the highest view of the round
    * @param firstProposalMs when an honest replica first stored a proposal of the round, if one did
+   * @param isTransfer whether a better-placed leader took over from one of long standing
    */
   public record LeaderChange(
       long timeMs,
@@ -84,5 +85,6 @@ public record LoadResult(
       View view,
       int previousLeader,
       int leader,
-      @Nullable Long firstProposalMs) {}
+      @Nullable Long firstProposalMs,
+      boolean isTransfer) {}
 }

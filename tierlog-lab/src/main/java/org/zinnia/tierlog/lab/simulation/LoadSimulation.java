@@ -289,6 +289,7 @@ public final class LoadSimulation {
         .filter(
             change ->
                 change.engine().isTopLayer() == isTopLayer
+                    && !change.isTransfer()
                     && !faultyMembers.contains(change.previousLeader()))
         .count();
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -66,9 +65,6 @@ class GovernanceSimulationTest {
 
   /** A violation of another invariant is not an {@code AssertionError}, so it fails this test. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 411: the log resumes late if it needs a replica that missed its key change",
-      withExceptions = AssertionError.class)
   void aQuorumResumesInTimeAfterAKeyChangeWasMissedDuringPowerCuts() {
     Scenario scenario = Scenario.draw(600_356, new Scenario.Overrides(5, null, null, true, false));
 

@@ -49,6 +49,7 @@ class SlowLinkTest {
           .as("seed %d", seed)
           .isLessThan(5000);
       assertThat(result.leaderChanges())
+          .filteredOn(change -> !change.isTransfer())
           .as("of four lanes and tier 2, with seed %d", seed)
           .hasSizeLessThanOrEqualTo(5);
     }

@@ -119,6 +119,9 @@ final class StreamRouter {
    */
   void sendUnsent(PendingStream stream) {
     Lane lane = lanes.get(stream.getLane());
+    if (lane.isDraining()) {
+      return;
+    }
     boolean hasLongBacklog =
         Math.max(stream.getUnorderedMs(clock.getNowMs()), stream.getBackloggedMs(clock.getNowMs()))
             > getOutageMs();

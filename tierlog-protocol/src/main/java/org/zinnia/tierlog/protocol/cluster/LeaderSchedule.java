@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.cluster;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,8 @@ final class LeaderSchedule {
   /** Replicas that the epoch's boundary has changed or promoted. They are still catching up. */
   private final List<Integer> changedMembers;
 
+  private final List<Integer> busyMembers;
+  private final Map<String, Integer> regionRanks;
   private final List<Integer> rotation;
 
   /** The most recently used round; a shuffle costs a hash per validator. */
@@ -66,7 +69,9 @@ final class LeaderSchedule {
           case Promotion promotion -> List.of(promotion.member());
           case MemberRecordBatch batch -> List.copyOf(batch.getNoncesByPromotedMember().keySet());
         };
-    this.rotation = createRotation(busyMembers);
+    this.busyMembers = busyMembers;
+    this.regionRanks = rankRegions();
+    this.rotation = createRotation();
   }
 
   int getCandidateCount() {
@@ -90,6 +95,34 @@ final class LeaderSchedule {
       cachedRound = cached;
     }
     return cached.candidates();
+  }
+
+  int getRegionRank(int member) {
+    return regionRanks.getOrDefault(getRegion(member), 0);
+  }
+
+  boolean isPreferredLeader(int member, int leader) {
+    return getRegionRank(member) < getRegionRank(leader)
+        && !changedMembers.contains(member)
+        && !busyMembers.contains(member);
+  }
+
+  /** Ranks the regions besides the leader region. A large one holds more of a quorum. */
+  private Map<String, Integer> rankRegions() {
+    String leaderRegion = configuration.parameters().leaderRegion();
+    Map<String, Long> sizes =
+        configuration.listVoters().stream()
+            .map(this::getRegion)
+            .filter(region -> !leaderRegion.isEmpty() && !region.equals(leaderRegion))
+            .collect(Collectors.groupingBy(region -> region, Collectors.counting()));
+    Map<String, Integer> ranks = new HashMap<>();
+    boolean ranksBySize = configuration.version() >= ProtocolVersion.REGION_RANKS;
+    sizes.forEach(
+        (region, size) -> {
+          long largerCount = sizes.values().stream().filter(other -> other > size).count();
+          ranks.put(region, ranksBySize ? 1 + (int) largerCount : 1);
+        });
+    return ranks;
   }
 
   private int getFirstCandidate(long round) {
@@ -147,13 +180,11 @@ final class LeaderSchedule {
     return configuration.getMember(member).region();
   }
 
-  private List<Integer> createRotation(List<Integer> busyMembers) {
+  private List<Integer> createRotation() {
     Comparator<Integer> anyRegion =
         Comparator.<Integer, Boolean>comparing(changedMembers::contains)
             .thenComparing(busyMembers::contains);
-    Comparator<Integer> leaderRegion =
-        anyRegion.thenComparing(
-            member -> !getRegion(member).equals(configuration.parameters().leaderRegion()));
+    Comparator<Integer> leaderRegion = anyRegion.thenComparingInt(this::getRegionRank);
     List<Integer> leaders =
         new ArrayList<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
     Set<Integer> remaining = new LinkedHashSet<>(shuffleMembers(1));

@@ -38,6 +38,9 @@ public final class ProtocolVersion {
   /** The first version in which the ledger is an application on a Merkle key-value state. */
   public static final int APPLICATIONS = 4;
 
+  /** From this version on, a committee without the leader region prefers its largest region. */
+  public static final int REGION_RANKS = 4;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 4;
 

@@ -77,6 +77,11 @@ public record Timing(
         : 0;
   }
 
+  /** Returns for how long a better-placed validator must have voted before it takes the lead. */
+  public long computeTransferDelayMs() {
+    return 12L * blockTimeoutMs;
+  }
+
   /** Derives the timeouts. All valid {@code parameters} give a valid order. */
   public static Timing derive(Parameters parameters) {
     int roundTripMs = parameters.roundTripMs();

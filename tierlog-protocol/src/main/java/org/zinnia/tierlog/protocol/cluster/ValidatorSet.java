@@ -111,6 +111,18 @@ public final class ValidatorSet {
     return schedule.getLeader(view);
   }
 
+  /** Returns 0 for a member of the leader region, and more for a member of a smaller region. */
+  public int getRegionRank(int member) {
+    return schedule.getRegionRank(member);
+  }
+
+  /**
+   * Returns whether {@code member} is so much better placed that it should replace {@code leader}.
+   */
+  public boolean isPreferredLeader(int member, int leader) {
+    return schedule.isPreferredLeader(member, leader);
+  }
+
   /** Returns the bytes that a validator signs for {@code statement}. */
   public Bytes createMessage(Statement statement) {
     return statement.getDomain().createMessage(clusterId, statement);

@@ -1,0 +1,170 @@
+package org.zinnia.tierlog.consensus;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Decides when a validator gives up on the leader of its round. It takes no load signal.
+ *
+ * <p>The leader has one timeout for each commit, counted from the previous commit or from this
+ * validator's oldest uncommitted vote, whichever is earlier. A running leader always sends
+ * something, so a silent one gets only half as long. A slow network looks like a series of slow
+ * leaders, so the time for a round's first commit grows while rounds keep failing.
+ */
+final class ViewTimer {
+  /** Liars lead several rounds in a row by chance, so this many failed rounds cause no backoff. */
+  private static final int FREE_ROUND_COUNT = 4;
+
+  private static final int MAX_BACKOFF_FACTOR = 8;
+
+  /** A slow network delays messages but does not stop them, so silence needs less backoff. */
+  private static final int MAX_SILENCE_FACTOR = 4;
+
+  /** After this many base timeouts of timely commits, earlier failures are forgotten. */
+  static final int STABLE_TIMEOUT_COUNT = 4;
+
+  /**
+   * A view certificate, a first commit and the commit of overdue work take about eight signatures
+   * in series. Each waits for the running sync and for its own.
+   */
+  private static final int SYNCS_PER_TIMEOUT = 16;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final EngineConfig config;
+  private final StepClock clock;
+
+  /** The votes of this view that await their commit, oldest first. */
+  private final Deque<SentVote> votes = new ArrayDeque<>();
+
+  private int failedRoundCount;
+  private long earliestExpiryMs;
+  private long lastProgressMs;
+  private long lastMessageMs;
+  private long lastPollMs;
+  private long timelySinceMs;
+  private long workOverdueSinceMs = NEVER;
+  private boolean isConnectionLost;
+  private boolean hasLeaderReportedLateness;
+
+  private record SentVote(long height, long timeMs) {}
+
+  ViewTimer(EngineConfig config, StepClock clock) {
+    this.config = config;
+    this.clock = clock;
+    this.lastPollMs = clock.getNowMs();
+    restartRound();
+  }
+
+  /** Rounds advance only by quorum, so the backoff does not grow while a quorum is absent. */
+  void onNewRound() {
+    failedRoundCount = Math.min(failedRoundCount + 1, FREE_ROUND_COUNT + MAX_BACKOFF_FACTOR - 1);
+    restartRound();
+  }
+
+  private void restartRound() {
+    lastProgressMs = clock.getNowMs();
+    timelySinceMs = lastProgressMs;
+    earliestExpiryMs = lastProgressMs + (long) getBackoffFactor() * config.getFirstTimeoutMs();
+    onNewView();
+  }
+
+  void onNewView() {
+    votes.clear();
+    hasLeaderReportedLateness = false;
+    isConnectionLost = false;
+    lastMessageMs = clock.getNowMs();
+  }
+
+  /** Gives the leader {@code delayMs} more for its first commit, from now on. */
+  void deferFirstCommit(long delayMs) {
+    earliestExpiryMs =
+        Math.max(earliestExpiryMs, clock.getNowMs() + delayMs + config.getFirstTimeoutMs());
+  }
+
+  /** Gives the leader {@code delayMs} more to connect and to send a message, from now on. */
+  void deferFirstMessage(long delayMs) {
+    lastMessageMs = clock.getNowMs() + delayMs;
+    isConnectionLost = false;
+  }
+
+  void onLeaderMessage() {
+    lastMessageMs = clock.getNowMs();
+  }
+
+  void onKeepalive(boolean isLate) {
+    onLeaderMessage();
+    hasLeaderReportedLateness = isLate;
+  }
+
+  /** Returns whether a vote above {@code certifiedHeight} is a timeout old. */
+  boolean isCertificateLate(long certifiedHeight) {
+    for (SentVote vote : votes) {
+      if (vote.height() > certifiedHeight) {
+        return clock.isDue(vote.timeMs() + config.baseTimeoutMs());
+      }
+    }
+    return false;
+  }
+
+  /** Expires the timer until the leader makes progress. */
+  void onConnectionLost() {
+    isConnectionLost = true;
+  }
+
+  /** Reports a vote for a proposal that needs a commit. Heights ascend. */
+  void onVote(long height) {
+    if (votes.size() < 2 * EngineConfig.PIPELINE_DEPTH) {
+      votes.add(new SentVote(height, clock.getNowMs()));
+    }
+  }
+
+  /** Reports a commit, the round's first certificate, or a leader with nothing to commit. */
+  void onProgress(long committedHeight) {
+    votes.removeIf(vote -> vote.height() <= committedHeight);
+    lastProgressMs = clock.getNowMs();
+    lastMessageMs = lastProgressMs;
+    hasLeaderReportedLateness = false;
+    isConnectionLost = false;
+    if (lastProgressMs - timelySinceMs >= (long) STABLE_TIMEOUT_COUNT * config.baseTimeoutMs()) {
+      failedRoundCount = 0;
+      earliestExpiryMs = lastProgressMs;
+    }
+  }
+
+  /** Returns whether the leader is disconnected, or has sent nothing for too long. */
+  boolean pollSilence() {
+    // While this process was not scheduled, it could not receive anything.
+    long nowMs = clock.getNowMs();
+    long stallMs = Math.max(0, nowMs - lastPollMs - config.getKeepaliveIntervalMs());
+    lastMessageMs = Math.max(lastMessageMs, Math.min(nowMs, lastMessageMs + stallMs));
+    lastPollMs = nowMs;
+    clock.schedulePoll(nowMs + config.getKeepaliveIntervalMs());
+    long factor = Math.min(getBackoffFactor(), MAX_SILENCE_FACTOR);
+    return isConnectionLost || clock.isDue(lastMessageMs + factor * config.getSilenceTimeoutMs());
+  }
+
+  /**
+   * Returns whether the leader is late with a commit, or with the host's work.
+   *
+   * @param syncMs the duration of this validator's syncs. The leader may be waiting for them: a
+   *     quorum that needs this validator's timeout vote needs its votes too.
+   */
+  boolean pollLateness(boolean isWorkOverdue, long syncMs) {
+    long nowMs = clock.getNowMs();
+    workOverdueSinceMs =
+        isWorkOverdue || hasLeaderReportedLateness ? Math.min(workOverdueSinceMs, nowMs) : NEVER;
+    long startMs = Math.min(lastProgressMs, votes.isEmpty() ? NEVER : votes.getFirst().timeMs());
+    long dueMs = Math.min(startMs + config.baseTimeoutMs(), workOverdueSinceMs);
+    long syncAllowanceMs = Math.max(0, SYNCS_PER_TIMEOUT * syncMs - config.baseTimeoutMs());
+    if (!clock.isDue(dueMs + syncAllowanceMs)) {
+      return false;
+    }
+    timelySinceMs = nowMs;
+    return clock.isDue(earliestExpiryMs + syncAllowanceMs);
+  }
+
+  private int getBackoffFactor() {
+    return Math.max(1, failedRoundCount - FREE_ROUND_COUNT + 1);
+  }
+}
