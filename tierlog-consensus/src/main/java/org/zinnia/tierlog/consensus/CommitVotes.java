@@ -36,12 +36,7 @@ final class CommitVotes {
 
   /** Returns whether votes may still be on their way. They are never requested a second time. */
   boolean isPending() {
-    return !requests.isEmpty() && hasRecentRequest();
-  }
-
-  /** Returns whether votes were requested within the last round trip. */
-  boolean hasRecentRequest() {
-    return !timeout.hasExpired();
+    return !requests.isEmpty() && !timeout.hasExpired();
   }
 
   /** Collects a commit vote, and returns the certificate that it completes. */

@@ -17,17 +17,17 @@ public record EngineConfig(
 
   // A long interval means that replicas share cores, so it is shortened by a constant.
   private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
-  private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 60;
+  private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 70;
+
+  /** A hub serves about this many members, and so divides the leader's fan-out time. */
+  private static final int HUB_FAN_OUT_DIVISOR = 16;
 
   /** Returns whether the leader is too slow to address every validator in each interval. */
   public boolean usesHubs() {
     return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
   }
 
-  /** Returns whether a leader with spare capacity is faster without its hubs. */
-  public boolean areHubsOptional() {
-    return getFanOutMs() <= proposalIntervalMs;
-  }
+  
 
   /**
    * Returns true for a lane, whose leader sends heartbeats when it has no work. Tier 2's leader
@@ -73,37 +73,33 @@ public record EngineConfig(
     return timing.roundTripMs();
   }
 
-  /** Further proposals would only delay the late certificate of a leader that needs hubs. */
-  int getMaxUncertifiedCount() {
-    return usesHubs() ? 1 : PIPELINE_DEPTH;
-  }
+  
 
   /** Returns the time between the proposals of a leader that is short of CPU. */
   int getMaxProposalIntervalMs() {
     return proposalIntervalMs + Math.min(proposalIntervalMs / 2, roundTripMs() / 3);
   }
 
-  /** Returns the shortest time between the proposals of a leader with spare capacity. */
+  /** Returns the time between the proposals of a leader without a queue. */
   int getMinProposalIntervalMs() {
-    int reductionMs =
-        isTopLayer() ? MAX_BLOCK_INTERVAL_REDUCTION_MS : MAX_LANE_INTERVAL_REDUCTION_MS;
-    return Math.max(proposalIntervalMs / 3, proposalIntervalMs - reductionMs);
-  }
-
-  /**
-   * Returns how much of the pipeline early proposals may fill. A block that left before its
-   * parent's certificate could not commit that parent.
-   */
-  int getMaxEarlyUncertifiedCount() {
-    return isTopLayer() ? 1 : PIPELINE_DEPTH - 2;
+    if (!isTopLayer()) {
+      return Math.max(
+          Math.ceilDiv(proposalIntervalMs, 3), proposalIntervalMs - MAX_LANE_INTERVAL_REDUCTION_MS);
+    }
+    int fanOutMs = usesHubs() ? getFanOutMs() / HUB_FAN_OUT_DIVISOR : getFanOutMs();
+    int reducedMs =
+        Math.max(
+            Math.ceilDiv(proposalIntervalMs, 3),
+            proposalIntervalMs - MAX_BLOCK_INTERVAL_REDUCTION_MS);
+    return Math.min(proposalIntervalMs, reducedMs + fanOutMs / 2);
   }
 
   /**
    * Returns for how long after a proposal its certificate is worth an empty proposal. Packed
    * replicas are bound by their total work, and not by the leader's.
    */
-  int getEarlyCommitMs() {
-    return proposalIntervalMs * 2 / 3
+  int computeEarlyCommitMs(int intervalMs) {
+    return intervalMs * 2 / 3
         - (Parameters.isPackedInterval(proposalIntervalMs) ? 0 : getFanOutMs() / 2);
   }
 

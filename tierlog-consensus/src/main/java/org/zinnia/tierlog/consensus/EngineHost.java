@@ -55,20 +55,14 @@ public interface EngineHost extends RecoveryHost {
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 
-  /** Returns whether this machine is so short of CPU that it should lead with fewer proposals. */
-  default boolean isCpuBusy() {
-    return false;
-  }
+  
 
   /** Returns whether queues are likely to delay a correct leader, and a view change is costly. */
   default boolean isOverloaded() {
     return false;
   }
 
-  /** Returns whether the validators can afford more proposals than one in each interval. */
-  default boolean hasSpareCapacity() {
-    return false;
-  }
+  
 
   /** Returns whether the disk has stopped responding, so that this validator must not lead. */
   default boolean isDiskHung() {

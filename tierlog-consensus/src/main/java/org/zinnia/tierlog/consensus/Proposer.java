@@ -28,16 +28,8 @@ final class Proposer {
   private final NoncePool nonces;
   private final View view;
   private final CommitVotes commitVotes;
-  private final Deadline nextProposal;
-
-  /** From then on, a leader with spare capacity need not wait for {@link #nextProposal}. */
-  private final Deadline nextEarlyProposal;
-
-  /**
-   * A certificate that forms before this gets an empty proposal at once, so that the commit does
-   * not wait out the interval.
-   */
-  private final Deadline earlyCommitDeadline;
+  private final StepClock clock;
+  private final ProposalPacer pacer;
 
   private final Deadline nextHeartbeat;
   private final Deadline nextRetransmission;
@@ -60,8 +52,11 @@ final class Proposer {
 
   private long committedHeight;
 
+  /** Whether {@code justify} commits a block, and has not been sent. */
+  private boolean isAnnouncementDue;
+
   private record Uncertified(
-      EngineMessage.Propose message, VoteStatement statement, SignatureCollector votes) {}
+      EngineMessage.Propose message, VoteStatement statement, SignatureCollector votes, long proposedAtMs) {}
 
   Proposer(
       EngineConfig config,
@@ -87,10 +82,8 @@ final class Proposer {
     this.contentHeight = tip.height() + 1;
     this.coveredHeight = tip.height();
     this.commitVotes = new CommitVotes(config, peers, clock);
-    this.nextProposal = new Deadline(clock);
-    this.nextEarlyProposal = new Deadline(clock);
-
-    this.earlyCommitDeadline = new Deadline(clock);
+    this.clock = clock;
+    this.pacer = new ProposalPacer(config, clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
   }
@@ -120,19 +113,19 @@ final class Proposer {
     justify = new QuorumCertificate(pending.statement(), signature);
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
+    pacer.onCertificate(pending.proposedAtMs());
     nextRetransmission.restart(config.getRetransmissionMs());
     if (justify.isCommit()) {
       recordCommit(justify);
     }
-    if (!uncertified.isEmpty() && commitVotes.hasRecentRequest() && host.isOverloaded()) {
-      // The commit vote for a later certificate covers this one, with fewer messages.
-      return justify;
-    }
+    
     if (config.usesCommitVotes() && committedHeight < contentHeight) {
       commitVotes.addRequest(justify);
     }
-    if (config.usesCommitVotes() || justify.isCommit()) {
+    if (config.usesCommitVotes()) {
       sendHeartbeat(justify);
+    } else {
+      isAnnouncementDue = justify.isCommit();
     }
     return justify;
   }
@@ -156,9 +149,12 @@ final class Proposer {
   }
 
   void poll() {
-    if (tip.height() - justify.getProposal().height() < config.getMaxUncertifiedCount()
-        && chain.holds(tip)) {
+    if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH && chain.holds(tip)) {
       tryPropose();
+    }
+    if (isAnnouncementDue) {
+      isAnnouncementDue = false;
+      sendHeartbeat(justify);
     }
     if (uncertified.isEmpty()) {
       if (config.mayIdle() && justify.getView().equals(view) && nextHeartbeat.hasExpired()) {
@@ -176,31 +172,24 @@ final class Proposer {
         coveredHeight < contentHeight
             && coveredHeight < justify.getProposal().height()
             && !commitVotes.isPending();
-    if (nextProposal.hasExpired() || mayProposeEarly()) {
+    if (pacer.isProposalDue(uncertified.size())) {
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
       if (payload != null) {
-        nextProposal.restart(
-            host.isCpuBusy() ? config.getMaxProposalIntervalMs() : config.proposalIntervalMs());
-        nextEarlyProposal.restart(config.getMinProposalIntervalMs());
-        earlyCommitDeadline.restart(config.getEarlyCommitMs());
+        pacer.onProposal();
         propose(payload, nonces.takeAll());
       }
-    } else if (isCommitOwed && uncertified.isEmpty() && !earlyCommitDeadline.hasExpired()) {
+    } else if (isCommitOwed && uncertified.isEmpty() && pacer.isEmptyProposalDue()) {
       Payload payload = host.createEmptyPayload(tip);
       if (payload != null) {
-        nextEarlyProposal.restart(config.proposalIntervalMs());
+        pacer.onEmptyProposal();
         propose(payload, List.of());
       }
     }
   }
 
-  private boolean mayProposeEarly() {
-    return uncertified.size() < config.getMaxEarlyUncertifiedCount()
-        && host.hasSpareCapacity()
-        && nextEarlyProposal.hasExpired();
-  }
+  
 
   private void propose(Payload payload, List<Nonce> proposedNonces) {
     Proposal proposal = new Proposal(view, tip, justify, proposedNonces, payload);
@@ -210,6 +199,7 @@ final class Proposer {
       nextRetransmission.restart(config.getRetransmissionMs());
     }
     tip = proposal.getRef();
+    isAnnouncementDue = false;
     coveredHeight = justify.getProposal().height();
     if (proposal.needsCommit()) {
       contentHeight = tip.height();
@@ -217,7 +207,7 @@ final class Proposer {
     uncertified.put(
         tip.height(),
         new Uncertified(
-            message, statement, new SignatureCollector(config.validators(), peers, statement)));
+            message, statement, new SignatureCollector(config.validators(), peers, statement), clock.getNowMs()));
     host.addOwnProposal(proposal);
     peers.broadcast(message);
   }

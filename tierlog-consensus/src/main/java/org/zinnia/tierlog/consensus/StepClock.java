@@ -6,10 +6,14 @@ package org.zinnia.tierlog.consensus;
  * deadline that it finds still pending registers itself here.
  */
 public final class StepClock {
+  /** The queue delay of a replica whose processors are about 85% busy. */
+  public static final int BUSY_QUEUE_DELAY_US = 4000;
+
   private final long originMs;
   private long nowMs;
   private long wallClockMs;
   private long nextPollMs = Long.MAX_VALUE;
+  private int queueDelayUs = BUSY_QUEUE_DELAY_US;
 
   public StepClock(long nowMs, long wallClockMs) {
     this.originMs = nowMs;
@@ -32,6 +36,18 @@ public final class StepClock {
   /** Returns Unix time, which only block timestamps use. */
   public long getWallClockMs() {
     return wallClockMs;
+  }
+
+  /**
+   * Returns for how long events have recently waited for the protocol thread, whether behind its own
+   * work or for a processor. A replica whose shell does not measure it counts as busy.
+   */
+  public int getQueueDelayUs() {
+    return queueDelayUs;
+  }
+
+  public void setQueueDelayUs(int delayUs) {
+    queueDelayUs = delayUs;
   }
 
   /** Returns whether {@code deadlineMs} has passed. If not, it asks for a poll at that time. */

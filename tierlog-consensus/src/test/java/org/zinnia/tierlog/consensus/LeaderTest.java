@@ -132,8 +132,8 @@ class LeaderTest {
   }
 
   @Test
-  void withSpareCapacityABatchIsEarlyAndABlockAlsoAwaitsItsParentsCertificate() {
-    host.hasSpareCapacity = true;
+  void withoutAQueueABatchIsEarlyAndTheFirstBlockAlsoAwaitsItsCertificate() {
+    fixture.clock.setQueueDelayUs(0);
     fixture.pollUntilIdle();
     Propose first = takeProposal();
     boolean isLane = fixture.config.usesCommitVotes();
@@ -149,13 +149,13 @@ class LeaderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aLateCertificateEndsTheIntervalOnlyWithSpareCapacity(boolean hasSpareCapacity) {
-    host.hasSpareCapacity = hasSpareCapacity;
+  void aLateCertificateEndsTheIntervalOnlyWithoutAQueue(boolean hasQueue) {
+    fixture.clock.setQueueDelayUs(hasQueue ? StepClock.BUSY_QUEUE_DELAY_US : 0);
     Propose first = takeProposal();
     fixture.runFor(ValidatorFixture.INTERVAL_MS - 1);
     correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, first)));
 
-    assertThat(host.takeSent(Propose.class)).hasSize(hasSpareCapacity ? 1 : 0);
+    assertThat(host.takeSent(Propose.class)).hasSize(hasQueue ? 0 : 1);
   }
 
   @Test

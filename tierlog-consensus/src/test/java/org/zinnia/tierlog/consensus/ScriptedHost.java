@@ -33,7 +33,7 @@ final class ScriptedHost implements EngineHost, Chain {
   Nonce nextNonce = ValidatorFixture.NONCE;
   final Set<Nonce> rivalNonces = new HashSet<>();
   boolean isLeaderCensoring;
-  boolean hasSpareCapacity;
+  
 
   private final ProposalRef root;
   private final Supplier<Payload> payloads;
@@ -125,10 +125,7 @@ final class ScriptedHost implements EngineHost, Chain {
     return isLeaderCensoring;
   }
 
-  @Override
-  public boolean hasSpareCapacity() {
-    return hasSpareCapacity;
-  }
+  
 
   @Override
   public boolean isDiskTrusted() {

@@ -214,15 +214,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     return flow.isOverloaded();
   }
 
-  @Override
-  public boolean isCpuBusy() {
-    return flow.isCpuBusy();
-  }
-
-  @Override
-  public boolean hasSpareCapacity() {
-    return flow.hasSpareCapacity();
-  }
+  
 
   @Override
   public boolean isBodyArriving() {

@@ -366,6 +366,11 @@ public final class Replica {
     syncQueue.onSafetySynced(sync);
   }
 
+  /** Sets {@link StepClock#getQueueDelayUs}, which paces proposals and backfill. */
+  public void setQueueDelayUs(int delayUs) {
+    clock.setQueueDelayUs(delayUs);
+  }
+
   /** Delivers a state that execution has reached. */
   public void onExecuted(StateSummary summary) {
     executedStates.add(summary);

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.consensus.StepClock;
 import io.netty.channel.EventLoop;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +44,12 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   /** Building a status costs about as much as a poll, so most polls skip it. */
   private static final int STATUS_INTERVAL_MS = 50;
 
+  /** The queue delay is a mean of about this many events, which is under a second with load. */
+  private static final int QUEUE_DELAY_SAMPLE_COUNT = 64;
+
+  /** One pause of the process must not slow the proposals that follow it. */
+  private static final int MAX_QUEUE_DELAY_US = 4 * StepClock.BUSY_QUEUE_DELAY_US;
+
   /** Builds the replica, on the protocol thread. */
   interface ReplicaFactory {
     Replica createReplica(long nowMs, long wallClockMs);
@@ -64,6 +71,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private @Nullable Future<?> timer;
   private long timerDeadlineMs;
   private long nextStatusMs;
+  private double queueDelayUs;
 
   ProtocolThread(EventLoop loop, Lifecycle lifecycle, ServerHooks hooks) {
     this.loop = loop;
@@ -101,8 +109,13 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   /** Passes an event from another thread. The caller bounds how many it has outstanding. */
   void queueEvent(Consumer<Replica> event) {
+    long queuedNs = System.nanoTime();
     try {
-      loop.execute(() -> handleEvent(event));
+      loop.execute(
+          () -> {
+            recordQueueDelay(System.nanoTime() - queuedNs);
+            handleEvent(event);
+          });
     } catch (RejectedExecutionException _) {
       // The replica is shutting down.
     }
@@ -200,6 +213,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     lifecycle.reportFailure("the client API", cause);
   }
 
+  private void recordQueueDelay(long delayNs) {
+    long delayUs = Math.min(TimeUnit.NANOSECONDS.toMicros(delayNs), MAX_QUEUE_DELAY_US);
+    queueDelayUs += (delayUs - queueDelayUs) / QUEUE_DELAY_SAMPLE_COUNT;
+  }
+
   private void handleEvent(Consumer<Replica> event) {
     pollTask.requestRun();
     lifecycle.guardTask(ACTIVITY, () -> event.accept(advanceClock())).run();
@@ -213,6 +231,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   private void pollReplica() {
     Replica target = advanceClock();
+    target.setQueueDelayUs((int) queueDelayUs);
     long deadlineMs =
         hooks.convertDeadlineMs(
             hooks.pollReplica(target, getReplicaTimeMs(), hooks.getWallClockMs()));

@@ -144,10 +144,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     return cpuMeter.measureLoadPercent();
   }
 
-  @Override
-  public Supplier<OptionalInt> createCpuMeter() {
-    return new CpuMeter(CPU_STATISTICS_FILE)::measureLoadPercent;
-  }
+  
 
   @Override
   public void onMisbehavior(int member, String cause) {

@@ -57,10 +57,7 @@ public interface ReplicaListener {
   /** Reports a message that no correct replica sends. It has been ignored. */
   void onMisbehavior(int member, String cause);
 
-  /** Returns a meter of the percentage of the CPUs' time that was busy since its own last call. */
-  default Supplier<OptionalInt> createCpuMeter() {
-    return OptionalInt::empty;
-  }
+  
 
   /** Returns whether the application jar with that hash is installed. */
   default boolean hasApplicationJar(Hash jarSha256) {

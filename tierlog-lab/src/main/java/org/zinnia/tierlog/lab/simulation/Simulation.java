@@ -100,6 +100,10 @@ public final class Simulation {
           scenario.meanSubmitIntervalMs(),
           scenario.attachmentBytes());
     }
+    if (scenario.seed() % 3 == 0) {
+      // Idle leaders propose most often, with several blocks in flight.
+      cluster.getMachines().forEach(machine -> machine.setQueueDelayUs(0));
+    }
     liars.setLying(scenario.seed() % 2 == 0);
     // Some runs have their first faults during the cold start.
     scheduler.runFor(

@@ -91,15 +91,7 @@ final class HubTable {
     return RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())));
   }
 
-  /** Routes a new proposal to every member directly. Its voters are the next hubs' candidates. */
-  void onDirectProposal() {
-    for (Group group : groups) {
-      group.hub = NO_HUB;
-      group.routedMembers.clear();
-      group.bypassingMembers.clear();
-    }
-    oldRoutesEnd.expire();
-  }
+  
 
   /** Updates the routes for a new proposal. */
   void onProposal() {

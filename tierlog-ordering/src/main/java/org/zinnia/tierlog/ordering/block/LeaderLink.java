@@ -94,16 +94,12 @@ final class LeaderLink {
   }
 
   /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
-  void multicast(Collection<Integer> members, EngineMessage message, boolean hasSpareCapacity) {
+  void multicast(Collection<Integer> members, EngineMessage message) {
     switch (message) {
       case EngineMessage.Propose(Proposal proposal, _)
           when hubs != null && proposal.getHeight() > proposedHeight -> {
         proposedHeight = proposal.getHeight();
-        if (engine.getConfig().areHubsOptional() && hasSpareCapacity) {
-          hubs.onDirectProposal();
-        } else {
-          hubs.onProposal();
-        }
+        hubs.onProposal();
         hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
       }
       case EngineMessage.Heartbeat _ when hubs != null ->

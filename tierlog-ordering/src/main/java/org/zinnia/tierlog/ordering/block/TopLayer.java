@@ -432,7 +432,7 @@ public final class TopLayer extends TierHost {
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    getLink().multicast(members, message, hasSpareCapacity());
+    getLink().multicast(members, message);
   }
 
   private LeaderLink getLink() {
@@ -454,15 +454,7 @@ public final class TopLayer extends TierHost {
         member -> lanes.get(epoch.getLane(member)).getLeader() == member);
   }
 
-  @Override
-  public boolean isCpuBusy() {
-    return flow.isCpuBusy();
-  }
-
-  @Override
-  public boolean hasSpareCapacity() {
-    return flow.hasSpareCapacity();
-  }
+  
 
   @Override
   public boolean isLeaderCensoring() {

@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 
 class HubTableTest {
   @Test
-  void directProposalReachesEveryoneAndOnlyItsVotersBecomeHubs() {
+  void aSilentHubsGroupIsAddressedDirectlyAndOnlyItsVotersBecomeHubs() {
     LaneFixture fixture = new LaneFixture(new SigningCluster(17, 1), RecoveryMarker.NONE);
     Epoch epoch = fixture.start.epoch();
     HubTable hubs =
@@ -22,11 +22,11 @@ class HubTableTest {
     hubs.onProposal();
     assertThat(hubs.listRoutes()).hasSize(groups.size() + 1);
 
-    hubs.onDirectProposal();
+    fixture.clock.setTime(epoch.getTiming().hubTimeoutMs() + 1, 0);
+    hubs.onProposal();
     assertThat(hubs.listRoutes()).containsExactly(new HubTable.Route(HubTable.NO_HUB, members));
 
-    members.forEach(hubs::onBypass);
-    hubs.onDirectProposal();
+    
     hubs.onBypass(members.getFirst());
     fixture.clock.setTime(4L * epoch.getTiming().blockTimeoutMs(), 0);
     hubs.onProposal();

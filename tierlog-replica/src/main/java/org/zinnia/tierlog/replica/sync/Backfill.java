@@ -113,7 +113,7 @@ public final class Backfill {
     this.store = store;
     this.listener = listener;
     this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
-    this.pacer = new BackfillPacer(options.backfillBytesPerSecond(), listener.createCpuMeter());
+    this.pacer = new BackfillPacer(options.backfillBytesPerSecond(), clock::getQueueDelayUs);
 
     this.verifier = new CommitVerifier(epochs);
     this.reads = new DeferredReads(listener, clock);

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.replica.sync;
 
+import java.util.function.IntSupplier;
+import org.zinnia.tierlog.consensus.StepClock;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.core.budget.TokenBucket;
@@ -10,22 +12,22 @@ import org.zinnia.tierlog.core.budget.TokenBucket;
  */
 final class BackfillPacer {
   private static final int PERIOD_MS = 500;
-  private static final int IDLE_CPU_PERCENT = 65;
-  private static final int BUSY_CPU_PERCENT = 80;
+  private static final int IDLE_QUEUE_DELAY_US = StepClock.BUSY_QUEUE_DELAY_US / 4;
+  private static final int BUSY_QUEUE_DELAY_US = StepClock.BUSY_QUEUE_DELAY_US * 3 / 4;
   private static final int MAX_SPEEDUP = 16;
 
   /** Backfill must end even in a cluster that is always overloaded. */
   private static final int MAX_SLOWDOWN = 8;
 
   private final long baseBytesPerSecond;
-  private final Supplier<OptionalInt> cpuMeter;
+  private final IntSupplier queueDelayUs;
   private final TokenBucket budget = TokenBucket.createPerSecond();
   private long bytesPerSecond;
   private long nextUpdateMs = Long.MIN_VALUE;
 
-  BackfillPacer(long baseBytesPerSecond, Supplier<OptionalInt> cpuMeter) {
+  BackfillPacer(long baseBytesPerSecond, IntSupplier queueDelayUs) {
     this.baseBytesPerSecond = baseBytesPerSecond;
-    this.cpuMeter = cpuMeter;
+    this.queueDelayUs = queueDelayUs;
     this.bytesPerSecond = baseBytesPerSecond;
   }
 
@@ -52,14 +54,14 @@ final class BackfillPacer {
       return;
     }
     nextUpdateMs = nowMs + PERIOD_MS;
-    int cpuPercent = cpuMeter.get().orElse(BUSY_CPU_PERCENT);
+    int delayUs = queueDelayUs.getAsInt();
     long limit = bytesPerSecond;
-    if (cpuPercent < IDLE_CPU_PERCENT) {
+    if (delayUs < IDLE_QUEUE_DELAY_US) {
       limit = baseBytesPerSecond * MAX_SPEEDUP;
-    } else if (cpuPercent >= BUSY_CPU_PERCENT) {
+    } else if (delayUs >= BUSY_QUEUE_DELAY_US) {
       limit = bytesPerSecond / 2;
     }
-    // The CPU load includes other programs, so it never pushes the rate below its base.
+    // Other programs add to the queue delay, so it never pushes the rate below its base.
     bytesPerSecond =
         Math.min(Math.ceilDiv(bytesPerSecond * 5, 4), Math.max(limit, baseBytesPerSecond));
   }

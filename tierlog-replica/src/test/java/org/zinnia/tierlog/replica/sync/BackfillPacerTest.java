@@ -8,28 +8,28 @@ import org.junit.jupiter.api.Test;
 class BackfillPacerTest {
   private static final int MIB = 1 << 20;
 
-  private int cpuPercent;
+  private int queueDelayUs;
   private long nowMs;
   private boolean isCongested;
-  private final BackfillPacer pacer = new BackfillPacer(32 * MIB, () -> OptionalInt.of(cpuPercent));
+  private final BackfillPacer pacer = new BackfillPacer(32 * MIB, () -> queueDelayUs);
 
   @Test
   void followsTheSpareCpuTimeWithinItsBounds() {
-    assertThat(measureMebibytesPerSecond(70)).isBetween(31L, 33L);
-    assertThat(measureMebibytesPerSecond(30)).isBetween(500L, 520L);
-    assertThat(measureMebibytesPerSecond(95)).isBetween(31L, 33L);
+    assertThat(measureMebibytesPerSecond(1500)).isBetween(31L, 33L);
+    assertThat(measureMebibytesPerSecond(100)).isBetween(500L, 520L);
+    assertThat(measureMebibytesPerSecond(16_000)).isBetween(31L, 33L);
   }
 
   @Test
   void yieldsToLiveTrafficAndThenReturnsToItsBaseRate() {
     isCongested = true;
-    assertThat(measureMebibytesPerSecond(30)).isEqualTo(4);
+    assertThat(measureMebibytesPerSecond(100)).isEqualTo(4);
     isCongested = false;
-    assertThat(measureMebibytesPerSecond(95)).isBetween(31L, 33L);
+    assertThat(measureMebibytesPerSecond(16_000)).isBetween(31L, 33L);
   }
 
-  private long measureMebibytesPerSecond(int loadPercent) {
-    cpuPercent = loadPercent;
+  private long measureMebibytesPerSecond(int delayUs) {
+    queueDelayUs = delayUs;
     countMebibytes(10_000);
     return countMebibytes(10_000) / 10;
   }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import org.zinnia.tierlog.consensus.StepClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,7 @@ public final class Machine {
   private long clockSkewMs;
   private int stopCount;
   private int pauseCount;
+  private int queueDelayUs = StepClock.BUSY_QUEUE_DELAY_US;
   private int minSyncMs;
   private int extraSyncMs;
   private int extraExecutionMs;
@@ -272,6 +274,11 @@ public final class Machine {
     }
   }
 
+  /** Sets the queue delay of a machine without a CPU model. It starts as a busy one. */
+  public void setQueueDelayUs(int delayUs) {
+    queueDelayUs = delayUs;
+  }
+
   public void setMinSyncMs(int delayMs) {
     minSyncMs = delayMs;
   }
@@ -321,6 +328,10 @@ public final class Machine {
 
   int getStopCount() {
     return stopCount;
+  }
+
+  int getQueueDelayUs() {
+    return processor == null ? queueDelayUs : processor.estimateQueueDelayUs();
   }
 
   int getMinSyncMs() {

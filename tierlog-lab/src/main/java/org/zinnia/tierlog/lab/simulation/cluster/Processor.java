@@ -17,6 +17,11 @@ public final class Processor {
   private static final int CORE_COUNT = 4;
   private static final int ED25519_VERIFICATION_US = 50;
   private static final int HANDSHAKE_US = 3000;
+  private static final int QUEUE_DELAY_PERIOD_MS = 500;
+
+  /** How long a thread keeps a core while others wait for one. */
+  private static final int TIME_SLICE_US = 4000;
+
   private static final int PROTOCOL_THREAD_QUEUE = Integer.MIN_VALUE;
 
   private final Scheduler scheduler;
@@ -24,6 +29,8 @@ public final class Processor {
   private final double bytesPerUs;
   private final Usage usage = new Usage();
   private final LoadMeter meter = new LoadMeter();
+  private final LoadMeter queueMeter = new LoadMeter();
+  private int queueDelayUs;
 
   Processor(Scheduler scheduler, double megabytesPerS) {
     this.scheduler = scheduler;
@@ -43,6 +50,16 @@ public final class Processor {
   /** Returns the load since the last call. */
   int measureLoadPercent() {
     return meter.measurePercent(this);
+  }
+
+  /** Returns the mean wait for a core at the recent load, by Sakasegawa's formula for M/M/c. */
+  int estimateQueueDelayUs() {
+    if (scheduler.getNowMs() - queueMeter.lastMs >= QUEUE_DELAY_PERIOD_MS) {
+      double load = Math.min(99, queueMeter.measurePercent(this)) / 100.0;
+      double waitProbability = StrictMath.pow(load, Math.sqrt(2.0 * (CORE_COUNT + 1)) - 1);
+      queueDelayUs = (int) (TIME_SLICE_US * waitProbability / (CORE_COUNT * (1 - load)));
+    }
+    return queueDelayUs;
   }
 
   /** Measures the load of one processor between its own calls. */

@@ -268,14 +268,7 @@ final class ReplicaProcess implements ReplicaListener {
         : OptionalInt.of(machine.getProcessor().measureLoadPercent());
   }
 
-  @Override
-  public Supplier<OptionalInt> createCpuMeter() {
-    Processor.LoadMeter meter = new Processor.LoadMeter();
-    return () ->
-        cluster.getBatchCache() == null
-            ? OptionalInt.empty()
-            : OptionalInt.of(meter.measurePercent(machine.getProcessor()));
-  }
+  
 
   @Override
   public void onMisbehavior(int member, String cause) {
@@ -338,6 +331,7 @@ final class ReplicaProcess implements ReplicaListener {
   private void pollReplica() {
     isPollQueued = false;
     updateTime();
+    replica.setQueueDelayUs(machine.getQueueDelayUs());
     long deadlineMs =
         machine
             .getHooks()

@@ -1,0 +1,82 @@
+package org.zinnia.tierlog.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.junit.jupiter.params.provider.ValueSource;
+/** Tier 2's pacing among 300 members, for a leader that always has work. */
+class ProposalPacerTest {
+  private final StepClock clock = new StepClock(0, 0);
+  private final ProposalPacer pacer;
+  private final Deque<Long> uncertifiedTimesMs = new ArrayDeque<>();
+  private int blockCount;
+  private int delayedCertificateCount;
+
+  ProposalPacerTest() {
+    SigningCluster cluster = new SigningCluster(300, 12);
+    Parameters parameters = Parameters.derive(154, 4, 12).scaleForMembers(300);
+    pacer =
+        new ProposalPacer(
+            new EngineConfig(
+                cluster.getEpoch().getValidators(),
+                0,
+                cluster.getVoteSigner(0),
+                parameters.blockIntervalMs(),
+                Timing.derive(parameters)),
+            clock);
+    clock.setQueueDelayUs(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 70, 85, 110, 150})
+  void aBlockCarriesEachCertificateAtOnce(int roundMs) {
+    runOneSecond(roundMs);
+    runOneSecond(roundMs);
+
+    assertThat(delayedCertificateCount).isZero();
+    assertThat(blockCount).isBetween(20, 30);
+  }
+
+  @Test
+  void slowRoundsDoNotWidenTheWindow() {
+    runOneSecond(60);
+    runOneSecond(250);
+    runOneSecond(250);
+
+    assertThat(blockCount).isEqualTo(8);
+  }
+
+  @Test
+  void aQueueLengthensTheInterval() {
+    clock.setQueueDelayUs(4 * StepClock.BUSY_QUEUE_DELAY_US);
+    runOneSecond(85);
+
+    assertThat(blockCount).isEqualTo(7);
+  }
+
+  private void runOneSecond(int roundMs) {
+    blockCount = 0;
+    delayedCertificateCount = 0;
+    for (int step = 0; step < 1000; step++) {
+      long nowMs = clock.getNowMs() + 1;
+      clock.setTime(nowMs, 0);
+      boolean hasCertificate =
+          !uncertifiedTimesMs.isEmpty() && uncertifiedTimesMs.getFirst() + roundMs <= nowMs;
+      if (hasCertificate) {
+        pacer.onCertificate(uncertifiedTimesMs.removeFirst());
+      }
+      if (pacer.isProposalDue(uncertifiedTimesMs.size())) {
+        pacer.onProposal();
+        uncertifiedTimesMs.add(nowMs);
+        blockCount++;
+      } else if (hasCertificate) {
+        delayedCertificateCount++;
+      }
+    }
+  }
+}
