@@ -116,6 +116,10 @@ ValidatorState validator[CORRECT_COUNT];
 #elif defined(BUG_ONE_PHASE)
 #define IS_COMMIT(p) IS_CERTIFIED(p)
 #define COMMITTED(p) (p)
+#elif defined(BUG_REPLIES_WITHOUT_CERTIFICATE)
+/* A reply leaves with each commit vote. This takes those of more than a third for a receipt. */
+#define IS_COMMIT(p) (IS_COMMIT_CERTIFIED(p) || LIAR_COUNT + COUNT(HAS_COMMIT_VOTED, p) >= 2)
+#define COMMITTED(p) (p)
 #else
 /* A quorum of commit votes commits p itself, and so its justify too. */
 #define IS_COMMIT(p) (IS_COMMIT_CERTIFIED(p) || \

@@ -5,6 +5,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { type Epoch, findCommittee, readNextEpoch } from "./cluster.js";
 import { check, type Decoder, encodeTag, hashInDomain } from "./encoding.js";
 
+const FIRST_VERSION_WITH_LOCK_REPLIES = 4;
 const CIPHERSUITE = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const TOP_LAYER_LANE = -1;
 
@@ -76,7 +77,8 @@ export function verifySaved(saved: ReturnType<typeof readSavedCheckpoint>, epoch
   const committee = findCommittee(epoch, replies[0].id);
   check(3 * replies.length > committee.size, "there are too few replies");
   const digest = hashInDomain("checkpoint", order.checkpoint.encoding);
-  const message = createMessage("reply", epoch, digest);
+  const domain = epoch.protocolVersion >= FIRST_VERSION_WITH_LOCK_REPLIES ? "lock_reply" : "reply";
+  const message = createMessage(domain, epoch, digest);
   for (const { id, signature } of replies) {
     const member = committee.get(id);
     check(member !== undefined, `member ${id} is in another committee`);

@@ -271,7 +271,7 @@ public final class ReceiptVerifier {
     CachedCertificate(OrderCertificate order, Epoch epoch) {
       this.order = order;
       this.epoch = epoch;
-      this.replyMessage = Reply.createMessage(epoch.getClusterId(), order.checkpoint());
+      this.replyMessage = Reply.createMessage(epoch, order.checkpoint());
     }
 
     /** Threads that arrive together wait for one pairing instead of each computing it. */

@@ -321,7 +321,7 @@ public final class FakeLog {
           member,
           FakeCluster.getKeys(member)
               .reply()
-              .sign(Reply.createMessage(epoch.getClusterId(), order.checkpoint())));
+              .sign(Reply.createMessage(epoch, order.checkpoint())));
     }
 
     SavedCheckpoint createSaved() {

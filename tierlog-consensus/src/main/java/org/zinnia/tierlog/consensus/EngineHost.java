@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.consensus;
 
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -44,7 +45,7 @@ public interface EngineHost extends RecoveryHost {
   }
 
   /** Reports that a vote is being sent to the leader. */
-  default void onVoteSent() {}
+  default void onVoteSent(VoteStatement vote) {}
 
   /** Reports that a vote given to {@link Engine#onForwardedVote} is invalid. */
   default void onInvalidForwardedVote(int member) {}

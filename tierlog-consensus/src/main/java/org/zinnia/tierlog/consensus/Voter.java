@@ -152,7 +152,7 @@ final class Voter {
   private void sendVote(EngineMessage.Vote vote) {
     lastVote = vote;
     peers.send(leader, vote);
-    host.onVoteSent();
+    host.onVoteSent(vote.statement());
     if (vote.statement().proposal().height() <= contentHeight) {
       onAwaitingCommit.accept(vote.statement());
     }

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.ordering;
 
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.Keyring;
@@ -25,4 +27,4 @@ public record TierServices(
     DiskTrust diskTrust,
     DiskMonitor diskMonitor,
     ClockMonitor clockMonitor,
-    MisbehaviorRecord misbehavior) {}
+    MisbehaviorRecord misbehavior, Consumer<Checkpoint> lockListener) {}

@@ -143,6 +143,7 @@ public final class Replica {
     this.diskMonitor = new DiskMonitor(clock, syncQueue);
     this.clockMonitor = new ClockMonitor(keys.member(), clock, outbox);
     MisbehaviorRecord misbehavior = new MisbehaviorRecord(clock, listener);
+    this.replySigner = new ReplySigner(clock, outbox, keys, epochs, syncQueue);
     this.tierServices =
         new TierServices(
             clock,
@@ -154,12 +155,12 @@ public final class Replica {
             diskTrust,
             diskMonitor,
             clockMonitor,
-            misbehavior);
+            misbehavior, replySigner::onLockSynced);
     this.states = states;
     this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
     this.sync =
         new HistorySync(tierServices, epochs, store, network, listener, states, syncOptions);
-    this.replySigner = new ReplySigner(clock, outbox, keys, epochs, syncQueue);
+    
     this.replyCollector = new ReplyCollector(clock, outbox, listener);
     this.nonceRequester = new NonceRequester(clock, outbox);
 

@@ -48,7 +48,7 @@ class RecoveryMarkerTest {
             fixture.diskTrust,
             fixture.diskMonitor,
             fixture.clockMonitor,
-            fixture.misbehavior);
+            fixture.misbehavior, _ -> {});
     var _ =
         new EpochRuntime(
             services,

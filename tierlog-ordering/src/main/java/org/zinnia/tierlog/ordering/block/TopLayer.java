@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
 
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -416,8 +417,12 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
-  public void onVoteSent() {
+  public void onVoteSent(VoteStatement vote) {
     reporter.reportWithVote(getLink());
+    ProposalRef locked = vote.committed();
+    if (locked != null && chain.holds(locked)) {
+      services.lockListener().accept(chain.getBlock(locked).checkpoint());
+    }
   }
 
   @Override

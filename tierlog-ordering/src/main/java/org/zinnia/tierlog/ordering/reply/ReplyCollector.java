@@ -33,7 +33,7 @@ public final class ReplyCollector {
   private static final int RENEWAL_MS = ReplySigner.LEASE_MS / 2;
   private static final int SPARE_REPLIERS = 2;
   private static final int MAX_TALLIES = 32;
-  private static final int MAX_EARLY_REPLIES_PER_MEMBER = 8;
+  private static final int MAX_EARLY_REPLIES_PER_MEMBER = 32;
 
   private final StepClock clock;
   private final Outbox outbox;

@@ -1,25 +1,24 @@
 package org.zinnia.tierlog.ordering.reply;
 
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import java.util.Collection;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.core.port.Keyring;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.core.service.SyncQueue;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.log.Reply;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
-
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.service.SyncQueue;
+import java.util.TreeMap;
 /**
- * Signs a reply for each committed checkpoint once it is on disk, for the entry replicas that have
- * asked.
+ * Signs replies for the entry replicas that have asked. A reply leaves with the vote that locks on
+ * its block. A replica that has cast no such vote replies once the commit is on disk.
  */
 public final class ReplySigner {
   /** How long one request keeps replies coming. */
@@ -32,10 +31,14 @@ public final class ReplySigner {
   private final Keyring keys;
   private final EpochChain epochs;
   private final SyncQueue syncQueue;
-
   private final Map<Integer, Long> leaseExpiriesMs = new TreeMap<>();
   private final NavigableMap<Long, Checkpoint> durableCheckpoints = new TreeMap<>();
+  private long committedHeight;
+
+  /** The log size of the last order certificate, and the first certified height with that size. */
   private long certifiedLogSize;
+
+  private long certifiedHeight;
 
   public ReplySigner(
       StepClock clock, Outbox outbox, Keyring keys, EpochChain epochs, SyncQueue syncQueue) {
@@ -46,32 +49,57 @@ public final class ReplySigner {
     this.syncQueue = syncQueue;
   }
 
+  /** Reports that a lock on the block of {@code checkpoint} is durable, with all its batches. */
+  public void onLockSynced(Checkpoint checkpoint) {
+    boolean isSuperseded =
+        checkpoint.height() <= committedHeight
+            && durableCheckpoints.containsKey(checkpoint.height());
+    if (Reply.attestsLock(epochs.getEpoch(checkpoint.epoch())) && !isSuperseded) {
+      attestCheckpoint(
+          checkpoint,
+          checkpoint.logSize() > certifiedLogSize || checkpoint.height() == certifiedHeight);
+    }
+  }
+
   /**
-   * Syncs the block. It then replies if the block certifies new instructions and is not only part
-   * of catching up.
+   * Syncs a block that has had no reply. It then replies if the block certifies new instructions and
+   * is not only part of catching up.
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
     Checkpoint checkpoint = block.getCheckpoint();
-    boolean isNews = block.certificate() != null && checkpoint.logSize() > certifiedLogSize;
-    if (isNews) {
+    committedHeight = checkpoint.height();
+    boolean hasNewInstructions =
+        block.certificate() != null && checkpoint.logSize() > certifiedLogSize;
+    if (hasNewInstructions) {
+      certifiedHeight = checkpoint.height();
       certifiedLogSize = checkpoint.logSize();
     }
-    syncQueue.runAfterSync(
-        () -> {
-          durableCheckpoints.put(checkpoint.height(), checkpoint);
-          durableCheckpoints.headMap(checkpoint.height() - RECENT_COUNT).clear();
-          leaseExpiriesMs.values().removeIf(expiryMs -> expiryMs < clock.getNowMs());
-          if (isCurrent && isNews && !leaseExpiriesMs.isEmpty()) {
-            sendReply(leaseExpiriesMs.keySet(), checkpoint);
-          }
-        });
+    if (!isAttested(checkpoint) || checkpoint.isBoundary()) {
+      syncQueue.runAfterSync(() -> attestCheckpoint(checkpoint, isCurrent && hasNewInstructions));
+    }
   }
 
   public void onRequest(int sender, PeerMessage.ReplyRequest request) {
     leaseExpiriesMs.put(sender, clock.getNowMs() + LEASE_MS);
-    Checkpoint checkpoint = durableCheckpoints.get(request.height());
-    if (checkpoint != null) {
-      sendReply(List.of(sender), checkpoint);
+    // The requester has also missed the replies for the blocks that are only locked.
+    durableCheckpoints.tailMap(request.height()).values().stream()
+        .filter(checkpoint -> checkpoint.height() == request.height() || checkpoint.height() >= committedHeight)
+        .forEach(checkpoint -> sendReply(List.of(sender), checkpoint));
+  }
+
+  private boolean isAttested(Checkpoint checkpoint) {
+    return checkpoint.equals(durableCheckpoints.get(checkpoint.height()));
+  }
+
+  private void attestCheckpoint(Checkpoint checkpoint, boolean isAwaited) {
+    if (isAttested(checkpoint)) {
+      return;
+    }
+    durableCheckpoints.put(checkpoint.height(), checkpoint);
+    durableCheckpoints.headMap(checkpoint.height() - RECENT_COUNT).clear();
+    leaseExpiriesMs.values().removeIf(expiryMs -> expiryMs < clock.getNowMs());
+    if (isAwaited && !leaseExpiriesMs.isEmpty()) {
+      sendReply(leaseExpiriesMs.keySet(), checkpoint);
     }
   }
 
@@ -80,7 +108,7 @@ public final class ReplySigner {
     Bytes signature =
         keys.selectKeys(epoch.getConfiguration())
             .replySigner()
-            .sign(Reply.createMessage(epoch.getClusterId(), checkpoint));
+            .sign(Reply.createMessage(epoch, checkpoint));
     outbox.multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));
   }
 }

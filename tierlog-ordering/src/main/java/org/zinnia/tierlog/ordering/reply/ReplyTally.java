@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.ordering.reply;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,12 +29,15 @@ final class ReplyTally {
   private final SequencedSet<Integer> repliers = new LinkedHashSet<>();
 
   private final Map<Integer, List<Reply>> repliesByLane = new HashMap<>();
+  /** Their first reply may have been for a block that a view change has replaced. */
+  private final Set<Integer> retriedMembers = new HashSet<>();
+
   private int savingLane = -1;
 
   ReplyTally(Epoch epoch, OrderCertificate order) {
     this.epoch = epoch;
     this.order = order;
-    this.message = Reply.createMessage(epoch.getClusterId(), order.checkpoint());
+    this.message = Reply.createMessage(epoch, order.checkpoint());
   }
 
   long getLogSize() {
@@ -45,7 +50,13 @@ final class ReplyTally {
 
   /** Adds a reply, and returns the saved checkpoint if this one completes it. */
   @Nullable SavedCheckpoint addReply(Reply reply) {
-    if (!repliers.add(reply.member()) || savingLane >= 0 || !reply.verify(epoch, message)) {
+    if (!repliers.add(reply.member()) || savingLane >= 0 ) {
+      return null;
+    }
+    if (!reply.verify(epoch, message)) {
+      if (retriedMembers.add(reply.member())) {
+        repliers.remove(reply.member());
+      }
       return null;
     }
     int lane = epoch.getLane(reply.member());

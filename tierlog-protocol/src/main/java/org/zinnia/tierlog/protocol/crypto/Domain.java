@@ -25,6 +25,7 @@ public enum Domain {
   TIMEOUT_VOTE,
   NEW_VIEW,
   REPLY,
+  LOCK_REPLY,
   RELAY_TOPOLOGY,
   CHUNK,
   STATE,

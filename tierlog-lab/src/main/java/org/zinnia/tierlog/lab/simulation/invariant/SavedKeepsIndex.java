@@ -107,7 +107,7 @@ public final class SavedKeepsIndex implements Invariant {
   }
 
   private static boolean hasEnoughReplies(Epoch epoch, SavedCheckpoint saved) {
-    Bytes message = Reply.createMessage(epoch.getClusterId(), saved.order().checkpoint());
+    Bytes message = Reply.createMessage(epoch, saved.order().checkpoint());
     Set<Integer> repliers =
         saved.replies().stream()
             .filter(reply -> reply.verify(epoch, message))

@@ -46,6 +46,9 @@ public final class SyncedBeforeSent implements Invariant {
     final ReplicaStore store;
     boolean hasSyncedTipLag;
 
+    /** The highest block that has been durable with its batches and a lock on it. */
+    long lockedHeight;
+
     /** Whether {@link #syncedStates} are those of an earlier start, and still to be found. */
     boolean isRestoringTip = true;
 
@@ -67,16 +70,27 @@ public final class SyncedBeforeSent implements Invariant {
       return unsyncedProposals.containsKey(proposal) || incompleteBlocks.contains(proposal);
     }
 
+    void recordLocks(Collection<EngineState> states) {
+      for (EngineState state : states) {
+        ProposalRef locked = state.lock().getProposal();
+        if (state.getEngine().isTopLayer() && !incompleteBlocks.contains(locked)) {
+          lockedHeight = Math.max(lockedHeight, locked.height());
+        }
+      }
+    }
+
     void markSafetySynced() {
+      recordLocks(unsyncedStates);
       unsyncedStates.forEach(state -> syncedStates.put(state.getEngine(), state));
       unsyncedStates.clear();
       unsyncedProposals.values().removeIf(proposal -> proposal.getEngine().isTopLayer());
     }
 
     void markSynced() {
-      markSafetySynced();
       unsyncedProposals.clear();
-      incompleteBlocks.clear();
+incompleteBlocks.clear();
+recordLocks(syncedStates.values());
+markSafetySynced();
       syncedHeight = store.getCommittedHeight();
       hasSyncedTipLag = store.getSalvage().getTipLag() > 0;
     }
@@ -166,7 +180,7 @@ public final class SyncedBeforeSent implements Invariant {
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
     if (message instanceof PeerMessage.ReplyDelivery reply
-        && reply.height() > getDisk(machine).syncedHeight) {
+        && reply.height() > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
       throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
     }
   }
