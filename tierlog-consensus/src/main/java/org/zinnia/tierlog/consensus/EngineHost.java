@@ -45,7 +45,7 @@ public interface EngineHost extends RecoveryHost {
   }
 
   /** Reports that a vote is being sent to the leader. */
-  default void onVoteSent(VoteStatement vote) {}
+  default void onVoteSent(EngineMessage.Vote vote) {}
 
   /** Reports that a vote given to {@link Engine#onForwardedVote} is invalid. */
   default void onInvalidForwardedVote(int member) {}

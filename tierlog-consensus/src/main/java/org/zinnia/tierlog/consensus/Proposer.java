@@ -122,7 +122,8 @@ final class Proposer {
     if (config.usesCommitVotes() && committedHeight < contentHeight) {
       commitVotes.addRequest(justify);
     }
-    if (config.usesCommitVotes()) {
+    // No proposal follows the commit of a boundary.
+    if (config.usesCommitVotes() || pending.message().proposal().getBlock().checkpoint().isBoundary()) {
       sendHeartbeat(justify);
     } else {
       isAnnouncementDue = justify.isCommit();
@@ -161,9 +162,14 @@ final class Proposer {
         sendHeartbeat(justify);
       }
     } else if (nextRetransmission.restartIfExpired(config.getRetransmissionMs())) {
-      // A certificate for the newest proposal covers the others, which a voter can fetch.
-      Uncertified newest = uncertified.lastEntry().getValue();
-      peers.multicast(member -> !newest.votes().hasShare(member), newest.message());
+
+      // A certificate for the newest proposal covers the others. A voter can fetch a missing batch,
+      // but the members of a dead hub lack every block in flight.
+      long firstHeight = config.usesHubs() ? uncertified.firstKey() : uncertified.lastKey();
+      for (Uncertified pending : uncertified.tailMap(firstHeight).values()) {
+        peers.multicast(member -> !pending.votes().hasShare(member), pending.message());
+      }
+      
     }
   }
 

@@ -123,8 +123,12 @@ final class Voter {
     }
     while (!pending.isEmpty()) {
       Proposal proposal = pending.getFirst().proposal();
+      // A collector may have certified the newest block with votes that the leader lacks.
       boolean isNeeded =
-          new Rank(proposal.getView(), proposal.getHeight()).isAbove(highest.getRank());
+          new Rank(proposal.getView(), proposal.getHeight()).isAbove(highest.getRank())
+              || (proposal.getEngine().isTopLayer()
+                  && pending.size() == 1
+                  && proposal.getRef().equals(highest.getProposal()));
       if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign())) {
         return;
       }
@@ -152,7 +156,7 @@ final class Voter {
   private void sendVote(EngineMessage.Vote vote) {
     lastVote = vote;
     peers.send(leader, vote);
-    host.onVoteSent(vote.statement());
+    host.onVoteSent(vote);
     if (vote.statement().proposal().height() <= contentHeight) {
       onAwaitingCommit.accept(vote.statement());
     }

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.core.message;
 
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,7 +20,7 @@ import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 
 /**
  * Encodes the fields of the messages that pass through a hub. A map is a list in ascending order of
- * members.
+ * members. A report omits each lane status that equals the previous member's.
  */
 final class GroupMessageCodec {
   private GroupMessageCodec() {}
@@ -42,14 +45,14 @@ final class GroupMessageCodec {
   static void writeReport(GroupReport m, Encoder out) {
     out.write(m.engine());
     writeByMember(out, m.votes(), EngineMessage.Vote::encodeFields);
-    writeByMember(out, m.statuses(), PeerMessageCodec::writeStatus);
+    writeByMember(out, m.statuses(), new StatusSequence()::writeStatus);
   }
 
   static GroupReport readReport(Decoder in) {
     return new GroupReport(
         EngineId.decode(in),
         readByMember(in, EngineMessage.Vote::decodeFields),
-        readByMember(in, PeerMessageCodec::readStatus));
+        readByMember(in, new StatusSequence()::readStatus));
   }
 
   private static <T> void writeByMember(
@@ -70,5 +73,40 @@ final class GroupMessageCodec {
       values.put(entry.getKey(), entry.getValue());
     }
     return values;
+  }
+
+  /** Encodes each status as its difference from the previous one. */
+  private static final class StatusSequence {
+    private List<LaneStatus> previous = List.of();
+
+    void writeStatus(PeerMessage.Status status, Encoder out) {
+      List<LaneStatus> lanes = status.lanes();
+      out.write(status.engine()).writeLong(status.executedHeight());
+      out.writeList(
+          IntStream.range(0, lanes.size()).boxed().toList(),
+          (_, lane) -> out.writeOptional(isRepeated(lane, lanes.get(lane)) ? null : lanes.get(lane)));
+      previous = lanes;
+    }
+
+    PeerMessage.Status readStatus(Decoder in) {
+      EngineId engine = EngineId.decode(in);
+      long executedHeight = in.readLong();
+      Iterator<Integer> laneIndexes = IntStream.range(0, Limits.MAX_COMMITTEES).iterator();
+      previous = in.readList(Limits.MAX_COMMITTEES, _ -> readLane(in, laneIndexes.next()));
+      return new PeerMessage.Status(engine, executedHeight, previous);
+    }
+
+    private LaneStatus readLane(Decoder in, int lane) {
+      LaneStatus status = in.readOptional(LaneStatus::decode);
+      if (status == null ? lane >= previous.size() : isRepeated(lane, status)) {
+        throw new DecodeException(
+            "the status of lane " + lane + " is not omitted exactly if it repeats the previous one");
+      }
+      return status == null ? previous.get(lane) : status;
+    }
+
+    private boolean isRepeated(int lane, LaneStatus status) {
+      return lane < previous.size() && status.equals(previous.get(lane));
+    }
   }
 }

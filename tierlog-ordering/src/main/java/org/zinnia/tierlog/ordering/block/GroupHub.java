@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
 
+import java.util.function.Consumer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ final class GroupHub {
   private static final int LINGER_DIVISOR = 20;
 
   private final Outbox outbox;
+  private final Consumer<GroupReport> reportSender;
   private final EngineId engine;
   private final int lingerMs;
   private final Deadline nextReport;
@@ -29,8 +31,9 @@ final class GroupHub {
   private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
   private List<Integer> members = List.of();
 
-  GroupHub(StepClock clock, Outbox outbox, Epoch epoch) {
+  GroupHub(StepClock clock, Outbox outbox, Epoch epoch, Consumer<GroupReport> reportSender) {
     this.outbox = outbox;
+    this.reportSender = reportSender;
     this.engine = epoch.getValidators().getEngine();
     this.lingerMs = epoch.getParameters().blockIntervalMs() / LINGER_DIVISOR;
     this.nextReport = new Deadline(clock);
@@ -41,10 +44,19 @@ final class GroupHub {
     outbox.multicast(members, broadcast);
   }
 
+  /** Passes a verified certificate on to the members of the last broadcast. */
+  void forwardCertificate(PeerMessage announcement) {
+    outbox.multicast(members, announcement);
+  }
+
   /** Takes a vote or a status of this replica or of a member of its group. */
   void addAnswer(int member, PeerMessage.Scoped answer) {
     if (member != outbox.getSelf() && !members.contains(member)) {
       return;
+    }
+    if (answer instanceof PeerMessage.Agreement && votes.containsKey(member)) {
+      // A report has one vote for each member, and several blocks are in flight.
+      sendReport();
     }
     if (isEmpty()) {
       nextReport.restart(lingerMs);
@@ -56,12 +68,17 @@ final class GroupHub {
     }
   }
 
-  void poll(int leader) {
+  void poll() {
     if (!isEmpty() && (votes.size() > members.size() || nextReport.hasExpired())) {
-      outbox.send(leader, new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses)));
-      votes.clear();
-      statuses.clear();
+      sendReport();
     }
+  }
+
+  private void sendReport() {
+    GroupReport report = new GroupReport(engine, new TreeMap<>(votes), new TreeMap<>(statuses));
+    votes.clear();
+    statuses.clear();
+    reportSender.accept(report);
   }
 
   private boolean isEmpty() {

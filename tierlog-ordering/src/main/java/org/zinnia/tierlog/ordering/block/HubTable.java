@@ -21,19 +21,16 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * The hubs through which one leader of tier 2 reaches the other replicas.
  *
  * <p>The leader cannot tell a lying hub from a lying member, so it blames nobody. A member that had
- * to bypass its hub is served directly from then on, and a hub that most of its group bypasses is
- * replaced. Only a change of routes can delay a block, so changes are made together and seldom.
+ * to bypass its hub is served directly until the next reset. A hub that is silent, or that most of
+ * its group bypasses, is dropped. A new hub can delay a block, so each takes longer to be appointed.
  */
 final class HubTable {
   static final int NO_HUB = -1;
 
-  /**
-   * Hubs are replaced too seldom for validators to take the resulting retries for a slow leader.
-   */
-  private static final int REVIEW_INTERVAL_TIMEOUTS = 4;
+  /** After this many block timeouts, all members return to their hubs. */
+  private static final int RESET_INTERVAL_TIMEOUTS = 64;
 
-  /** One review in this many returns all members to their hubs. */
-  private static final int REVIEWS_PER_RESET = 16;
+  private static final int BACKOFF_FACTOR = 4;
 
   private final StepClock clock;
   private final RandomGenerator random;
@@ -41,12 +38,7 @@ final class HubTable {
   private final IntPredicate isLaneLeader;
   private final List<Group> groups = new ArrayList<>();
   private final Map<Integer, Group> groupsByMember = new HashMap<>();
-  private final Deadline nextReview;
-
-  /** Pending while answers on the routes before the last review may still arrive. */
-  private final Deadline oldRoutesEnd;
-
-  private int reviewCount;
+  private final Deadline nextReset;
 
   /** The leader sends to {@code hub}, or with {@link #NO_HUB} to each of {@code members}. */
   record Route(int hub, List<Integer> members) {}
@@ -63,6 +55,12 @@ final class HubTable {
     /** When the first proposal since the hub's last report was sent. */
     long unansweredSinceMs = Long.MAX_VALUE;
 
+    long backoffMs;
+    long nextAppointmentMs;
+
+    /** Until then, answers on the routes before the last change may still arrive. */
+    long oldRoutesEndMs;
+
     Group(List<Integer> members) {
       this.members = members;
     }
@@ -75,8 +73,7 @@ final class HubTable {
     this.random = random;
     this.timing = epoch.getTiming();
     this.isLaneLeader = isLaneLeader;
-    this.nextReview = new Deadline(clock);
-    this.oldRoutesEnd = new Deadline(clock);
+    this.nextReset = new Deadline(clock);
     for (List<Integer> members : listGroups(epoch, self)) {
       Group group = new Group(members);
       groups.add(group);
@@ -96,16 +93,21 @@ final class HubTable {
   /** Updates the routes for a new proposal. */
   void onProposal() {
     long nowMs = clock.getNowMs();
+    boolean isResetDue =
+        nextReset.restartIfExpired((long) RESET_INTERVAL_TIMEOUTS * timing.blockTimeoutMs());
     for (Group group : groups) {
-      if (nowMs - group.unansweredSinceMs > timing.hubTimeoutMs()) {
-        group.hub = NO_HUB;
+      if (isResetDue) {
+        group.backoffMs = timing.hubTimeoutMs();
+        group.nextAppointmentMs = nowMs;
       }
-    }
-    if (nextReview.restartIfExpired((long) REVIEW_INTERVAL_TIMEOUTS * timing.blockTimeoutMs())) {
-      reviewCount++;
-      groups.forEach(this::reviewGroup);
-    }
-    for (Group group : groups) {
+      if (group.hub == NO_HUB) {
+        tryAppointHub(group);
+      } else if (nowMs - group.unansweredSinceMs > timing.hubTimeoutMs()
+          || 2 * group.bypassingMembers.size() > group.members.size()) {
+        dropHub(group);
+      } else if (isResetDue) {
+        clearBypasses(group);
+      }
       group.routedMembers.clear();
       if (group.hub != NO_HUB) {
         group.routedMembers.addAll(group.members);
@@ -137,7 +139,7 @@ final class HubTable {
   /** Reports that {@code member} has sent directly what no hub has delivered. */
   void onBypass(int member) {
     Group group = groupsByMember.get(member);
-    if (group != null && member != group.hub && oldRoutesEnd.hasExpired()) {
+    if (group != null && member != group.hub && clock.getNowMs() >= group.oldRoutesEndMs) {
       group.bypassingMembers.add(member);
     }
   }
@@ -161,30 +163,37 @@ final class HubTable {
     Group group = getGroup(member);
     group.routedMembers.remove(member);
     if (member == group.hub) {
-      group.hub = NO_HUB;
+      dropHub(group);
       group.routedMembers.clear();
     } else {
       group.bypassingMembers.add(member);
     }
   }
 
-  private void reviewGroup(Group group) {
-    if (group.bypassingMembers.isEmpty() || group.members.size() == 1) {
+  private void dropHub(Group group) {
+    group.hub = NO_HUB;
+    group.nextAppointmentMs = clock.getNowMs() + group.backoffMs;
+    group.backoffMs *= BACKOFF_FACTOR;
+  }
+
+  /** Those that have answered directly are alive. Answering first must not help a liar. */
+  private void tryAppointHub(Group group) {
+    if (group.members.size() == 1 || clock.getNowMs() < group.nextAppointmentMs) {
       return;
     }
-    boolean needsHub =
-        group.hub == NO_HUB || 2 * group.bypassingMembers.size() > group.members.size();
-    if (needsHub) {
-      // Those that have answered directly are alive. Answering first must not help a liar.
+    group.nextAppointmentMs = clock.getNowMs() + timing.hubTimeoutMs();
+    if (!group.bypassingMembers.isEmpty()) {
       List<Integer> candidates = new ArrayList<>(group.bypassingMembers);
       Collections.shuffle(candidates, random);
       group.hub = Collections.min(candidates, Comparator.comparing(isLaneLeader::test));
       group.unansweredSinceMs = Long.MAX_VALUE;
+      clearBypasses(group);
     }
-    if (needsHub || reviewCount % REVIEWS_PER_RESET == 0) {
-      group.bypassingMembers.clear();
-      oldRoutesEnd.restart(timing.hubTimeoutMs());
-    }
+  }
+
+  private void clearBypasses(Group group) {
+    group.bypassingMembers.clear();
+    group.oldRoutesEndMs = clock.getNowMs() + timing.hubTimeoutMs();
   }
 
   private Group getGroup(int member) {

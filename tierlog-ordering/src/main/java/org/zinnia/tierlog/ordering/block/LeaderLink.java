@@ -1,5 +1,10 @@
 package org.zinnia.tierlog.ordering.block;
 
+import java.util.Map;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -23,9 +28,11 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
  * commit announcements down, votes and statuses up. In a large membership they pass through one hub
- * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md.
+ * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Votes that commit
+ * instructions also go to each {@link RegionCollector}.
  */
 final class LeaderLink {
+  private final StepClock clock;
   private final Outbox outbox;
   private final Keyring keys;
   private final Epoch epoch;
@@ -41,6 +48,12 @@ final class LeaderLink {
 
   /** Exists if this replica leads through hubs. */
   private final @Nullable HubTable hubs;
+
+  private final Predicate<VoteStatement> commitsInstructions;
+  private final Map<String, Integer> collectorsByRegion;
+
+  /** Exists if this replica is its region's collector. */
+  private final @Nullable RegionCollector collector;
 
   /** The other members of this replica's group. */
   private final List<Integer> groupPeers;
@@ -63,7 +76,8 @@ final class LeaderLink {
       Epoch epoch,
       Engine engine,
       StatusTable statuses,
-      IntPredicate isLaneLeader) {
+      IntPredicate isLaneLeader, Predicate<VoteStatement> commitsInstructions) {
+    this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
     this.epoch = epoch;
@@ -71,7 +85,13 @@ final class LeaderLink {
     this.statuses = statuses;
     this.view = engine.getView();
     this.leader = engine.getLeader();
-    this.groupHub = new GroupHub(clock, outbox, epoch);
+    this.groupHub = new GroupHub(clock, outbox, epoch, this::sendReport);
+    this.commitsInstructions = commitsInstructions;
+    this.collectorsByRegion = RegionCollector.selectCollectors(epoch, view);
+    this.collector =
+        collectorsByRegion.containsValue(outbox.getSelf())
+            ? new RegionCollector(clock, epoch, view, outbox.getSelf())
+            : null;
 
     this.leaderSilence = new Deadline(clock);
     this.nextDirectRequest = new Deadline(clock);
@@ -130,6 +150,46 @@ final class LeaderLink {
       groupHub.addAnswer(upstream, answer);
     } else {
       outbox.send(upstream, answer);
+      if (upstream == leader && answer instanceof PeerMessage.Agreement(EngineMessage.Vote vote)) {
+        copyToCollectors(Map.of(outbox.getSelf(), vote));
+      }
+    }
+  }
+
+  private void sendReport(GroupReport report) {
+    outbox.send(leader, report);
+    copyToCollectors(report.votes());
+  }
+
+  /** A replica that is short of CPU saves these messages. */
+  void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
+    if (clock.getQueueDelayUs() < StepClock.BUSY_QUEUE_DELAY_US
+        && !Parameters.isPackedInterval(epoch.getParameters().blockIntervalMs())
+        && votes.values().stream().map(EngineMessage.Vote::statement).anyMatch(commitsInstructions)) {
+      outbox.multicast(
+          collectorsByRegion.values(),
+          new GroupReport(epoch.getValidators().getEngine(), votes, Map.of()));
+    }
+  }
+
+  /** Reports that an announcement from {@code sender} has raised the highest certificate. */
+  void onNewCertificate(int sender, PeerMessage announcement) {
+    if (upstream == outbox.getSelf() && collectorsByRegion.containsValue(sender)) {
+      groupHub.forwardCertificate(announcement);
+    }
+  }
+
+  private void collectVote(
+      RegionCollector regionCollector, int sender, int member, EngineMessage.Vote vote) {
+    QuorumCertificate certificate =
+        regionCollector.addVote(sender, member, vote, engine.getHighestCertificate());
+    if (certificate != null) {
+      PeerMessage announcement =
+          new PeerMessage.Agreement(new EngineMessage.Heartbeat(certificate));
+      outbox.multicast(
+          regionCollector.listSubscribers(certificate.getProposal().height()), announcement);
+      onNewCertificate(outbox.getSelf(), announcement);
+      engine.onVerifiedCertificate(certificate);
     }
   }
 
@@ -151,6 +211,9 @@ final class LeaderLink {
   }
 
   void onReport(int sender, GroupReport report) {
+    if (collector != null) {
+      report.votes().forEach((member, vote) -> collectVote(collector, sender, member, vote));
+    }
     if (hubs == null) {
       return;
     }
@@ -215,7 +278,7 @@ final class LeaderLink {
   }
 
   void poll() {
-    groupHub.poll(leader);
+    groupHub.poll();
     if (usesHubs
         && !isLeader()
         && isLeaderSilent()

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
 
+import java.util.Map;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -245,6 +246,11 @@ public final class TopLayer extends TierHost {
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
           acceptProposal(sender, sender, propose);
       case PeerMessage.Agreement(EngineMessage.Vote vote) -> getLink().onVote(sender, vote);
+      case PeerMessage.Agreement(EngineMessage.Heartbeat announcement) -> {
+        if (acceptAnnouncement(sender, announcement)) {
+          getLink().onNewCertificate(sender, message);
+        }
+      }
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
       case GroupReport report -> getLink().onReport(sender, report);
@@ -417,9 +423,12 @@ public final class TopLayer extends TierHost {
   }
 
   @Override
-  public void onVoteSent(VoteStatement vote) {
+  public void onVoteSent(EngineMessage.Vote vote) {
+    if (getLink().isLeader()) {
+      getLink().copyToCollectors(Map.of(services.outbox().getSelf(), vote));
+    }
     reporter.reportWithVote(getLink());
-    ProposalRef locked = vote.committed();
+    ProposalRef locked = vote.statement().committed();
     if (locked != null && chain.holds(locked)) {
       services.lockListener().accept(chain.getBlock(locked).checkpoint());
     }
@@ -456,7 +465,14 @@ public final class TopLayer extends TierHost {
         epoch,
         engine,
         statuses,
-        member -> lanes.get(epoch.getLane(member)).getLeader() == member);
+        member -> lanes.get(epoch.getLane(member)).getLeader() == member, this::commitsInstructions);
+  }
+
+  private boolean commitsInstructions(VoteStatement vote) {
+    ProposalRef committed = vote.committed();
+    return committed != null
+        && chain.holds(committed)
+        && chain.getBlock(committed).checkpoint().logSize() > getCheckpoint().logSize();
   }
 
   

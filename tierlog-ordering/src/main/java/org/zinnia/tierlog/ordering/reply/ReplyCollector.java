@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.ordering.reply;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -41,7 +43,9 @@ public final class ReplyCollector {
   private final NavigableMap<Long, ReplyTally> tallies = new TreeMap<>();
 
   /** Replies for heights that this replica has not committed yet. */
-  private final Map<Integer, Deque<PeerMessage.ReplyDelivery>> earlyReplies = new LinkedHashMap<>();
+  private final Map<Integer, Deque<EarlyReply>> earlyReplies = new TreeMap<>();
+
+  private long earlyReplyCount;
 
   private final Set<Integer> askedMembers = new LinkedHashSet<>();
   private final Deadline nextRenewal;
@@ -58,6 +62,8 @@ public final class ReplyCollector {
   private @Nullable ReplyTally lastSaved;
 
   private @Nullable ReplyTally previousSaved;
+
+  private record EarlyReply(long arrivalIndex, int sender, PeerMessage.ReplyDelivery reply) {}
 
   public ReplyCollector(StepClock clock, Outbox outbox, ReplicaListener listener) {
     this.clock = clock;
@@ -93,12 +99,15 @@ public final class ReplyCollector {
         tallies.pollFirstEntry();
       }
     }
-    earlyReplies.forEach(
-        (member, replies) -> {
-          while (!replies.isEmpty() && replies.getFirst().height() <= committedHeight) {
-            countReply(member, replies.removeFirst());
-          }
-        });
+    List<EarlyReply> dueReplies = new ArrayList<>();
+    for (Deque<EarlyReply> replies : earlyReplies.values()) {
+      while (!replies.isEmpty() && replies.getFirst().reply().height() <= committedHeight) {
+        dueReplies.add(replies.removeFirst());
+      }
+    }
+    // The order of arrival decides which members are asked again.
+    dueReplies.sort(Comparator.comparingLong(EarlyReply::arrivalIndex));
+    dueReplies.forEach(early -> countReply(early.sender(), early.reply()));
     earlyReplies.values().removeIf(Deque::isEmpty);
   }
 
@@ -106,9 +115,11 @@ public final class ReplyCollector {
     if (reply.height() <= committedHeight) {
       countReply(sender, reply);
     } else if (askedMembers.contains(sender)) {
-      Deque<PeerMessage.ReplyDelivery> replies =
+      Deque<EarlyReply> replies =
           earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
-      replies.add(reply);
+      // After a view change, a member's replies start again at a lower height.
+      replies.removeIf(early -> early.reply().height() >= reply.height());
+      replies.add(new EarlyReply(earlyReplyCount++, sender, reply));
       if (replies.size() > MAX_EARLY_REPLIES_PER_MEMBER) {
         replies.removeFirst();
       }

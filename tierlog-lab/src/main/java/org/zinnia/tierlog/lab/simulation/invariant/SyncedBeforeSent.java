@@ -61,7 +61,7 @@ public final class SyncedBeforeSent implements Invariant {
       unsyncedProposals.put(proposal.getRef(), proposal);
       if (proposal.getEngine().isTopLayer()
           && proposal.getBlock().cut().stream()
-              .anyMatch(tip -> unsyncedProposals.containsKey(tip.batch()))) {
+              .filter(tip -> tip.certificate() != null).anyMatch(tip -> unsyncedProposals.containsKey(tip.batch()))) {
         incompleteBlocks.add(proposal.getRef());
       }
     }
