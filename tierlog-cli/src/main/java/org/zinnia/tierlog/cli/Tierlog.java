@@ -31,6 +31,7 @@ public final class Tierlog {
           MigrateCommand.class,
           StartCommand.class,
           StatusCommand.class,
+LatencyCommand.class,
           SubmitCommand.class,
           ReadCommand.class,
           QueryCommand.class,

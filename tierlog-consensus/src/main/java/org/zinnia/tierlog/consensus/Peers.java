@@ -73,6 +73,10 @@ final class Peers {
         message);
   }
 
+  ProposalTracer getTracer() {
+ return clock.getTracer();
+}
+
   @Nullable EngineMessage takeLoopback() {
     return loopback.poll();
   }

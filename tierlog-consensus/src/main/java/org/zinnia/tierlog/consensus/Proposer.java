@@ -114,6 +114,7 @@ final class Proposer {
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
     pacer.onCertificate(pending.proposedAtMs());
+clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().proposal());
     nextRetransmission.restart(config.getRetransmissionMs());
     if (justify.isCommit()) {
       recordCommit(justify);
@@ -147,6 +148,7 @@ final class Proposer {
     committedHeight = Math.max(committedHeight, commit.getCommitted().height());
     coveredHeight = Math.max(coveredHeight, committedHeight);
     commitVotes.removeUpTo(committedHeight);
+clock.getTracer().traceStep(ProposalTracer.Step.COMMIT_CERTIFIED, commit.statement().engine(), committedHeight);
   }
 
   void poll() {
@@ -179,6 +181,7 @@ final class Proposer {
             && coveredHeight < justify.getProposal().height()
             && !commitVotes.isPending();
     if (pacer.isProposalDue(uncertified.size())) {
+traceBuildStart();
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
@@ -187,6 +190,7 @@ final class Proposer {
         propose(payload, nonces.takeAll());
       }
     } else if (isCommitOwed && uncertified.isEmpty() && pacer.isEmptyProposalDue()) {
+traceBuildStart();
       Payload payload = host.createEmptyPayload(tip);
       if (payload != null) {
         pacer.onEmptyProposal();
@@ -196,6 +200,10 @@ final class Proposer {
   }
 
   
+
+  private void traceBuildStart() {
+clock.getTracer().traceStep(ProposalTracer.Step.BUILD_STARTED, config.validators().getEngine(), tip.height() + 1);
+}
 
   private void propose(Payload payload, List<Nonce> proposedNonces) {
     Proposal proposal = new Proposal(view, tip, justify, proposedNonces, payload);
@@ -216,6 +224,7 @@ final class Proposer {
             message, statement, new SignatureCollector(config.validators(), peers, statement), clock.getNowMs()));
     host.addOwnProposal(proposal);
     peers.broadcast(message);
+clock.getTracer().traceStep(ProposalTracer.Step.PROPOSED, proposal);
   }
 
   private void sendHeartbeat(QuorumCertificate certificate) {

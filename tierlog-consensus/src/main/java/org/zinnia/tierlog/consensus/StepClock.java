@@ -13,6 +13,7 @@ public final class StepClock {
   private long nowMs;
   private long wallClockMs;
   private long nextPollMs = Long.MAX_VALUE;
+  private ProposalTracer tracer = ProposalTracer.NONE;
   private int queueDelayUs = BUSY_QUEUE_DELAY_US;
 
   public StepClock(long nowMs, long wallClockMs) {
@@ -48,6 +49,15 @@ public final class StepClock {
 
   public void setQueueDelayUs(int delayUs) {
     queueDelayUs = delayUs;
+  }
+
+  /** Returns the shell's tracer, whose clock also advances within a step. */
+  public ProposalTracer getTracer() {
+    return tracer;
+  }
+
+  public void setTracer(ProposalTracer tracer) {
+    this.tracer = tracer;
   }
 
   /** Returns whether {@code deadlineMs} has passed. If not, it asks for a poll at that time. */

@@ -108,7 +108,8 @@ final class Voter {
       contentHeight = acceptedHeight;
     }
 
-    pending.add(message);
+    peers.getTracer().traceStep(ProposalTracer.Step.ACCEPTED, proposal);
+pending.add(message);
     pending.removeIf(
         other -> other.proposal().getHeight() <= acceptedHeight - EngineConfig.PIPELINE_DEPTH);
   }
@@ -139,6 +140,7 @@ final class Voter {
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
         safety.tryVote(message, this::sendVote);
+peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
       }
     }
   }
@@ -157,6 +159,7 @@ final class Voter {
     lastVote = vote;
     peers.send(leader, vote);
     host.onVoteSent(vote);
+peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SENT, vote.getEngine(), vote.statement().proposal().height());
     if (vote.statement().proposal().height() <= contentHeight) {
       onAwaitingCommit.accept(vote.statement());
     }

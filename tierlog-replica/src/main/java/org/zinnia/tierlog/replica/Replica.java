@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.replica;
 
+import org.zinnia.tierlog.consensus.ProposalTracer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -365,6 +366,10 @@ public final class Replica {
   /** Delivers the result of {@link ReplicaStore#syncSafetyState}. */
   public void onSafetySynced(SafetySync sync) {
     syncQueue.onSafetySynced(sync);
+  }
+
+  public void setTracer(ProposalTracer tracer) {
+    clock.setTracer(tracer);
   }
 
   /** Sets {@link StepClock#getQueueDelayUs}, which paces proposals and backfill. */

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.server.monitoring.StageTracker;
 import org.zinnia.tierlog.consensus.StepClock;
 import io.netty.channel.EventLoop;
+import org.zinnia.tierlog.server.monitoring.Stage;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,6 +60,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private final EventLoop loop;
   private final Lifecycle lifecycle;
   private final ServerHooks hooks;
+  private final ReplicaTimers timers;
   private final long startNs = System.nanoTime();
   private final SharedQuota bundleBytes = new SharedQuota(MAX_QUEUED_BUNDLE_BYTES);
   private final AllowanceQueries allowanceQueries = new AllowanceQueries();
@@ -73,7 +76,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private long nextStatusMs;
   private double queueDelayUs;
 
-  ProtocolThread(EventLoop loop, Lifecycle lifecycle, ServerHooks hooks) {
+  ProtocolThread(EventLoop loop, Lifecycle lifecycle, ServerHooks hooks, ReplicaTimers timers) {
+    this.timers = timers;
     this.loop = loop;
     this.lifecycle = lifecycle;
     this.hooks = hooks;
@@ -98,6 +102,10 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     loop.submit(creation).syncUninterruptibly();
   }
 
+  ReplicaTimers getTimers() {
+ return timers;
+}
+
   /** Logs how the status has changed since the replica's start, and every later change. */
   void startStatusLog() {
     queueEvent(
@@ -114,6 +122,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
       loop.execute(
           () -> {
             recordQueueDelay(System.nanoTime() - queuedNs);
+timers.recordSince(Stage.PROTOCOL_QUEUE, queuedNs);
             handleEvent(event);
           });
     } catch (RejectedExecutionException _) {
@@ -125,7 +134,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   public void onMessage(int sender, InboundMessage message) {
     handleEvent(
         target -> {
-          if (hooks.acceptMessage(sender, message)) {
+          timers.onMessage(sender, message.getMessage());
+if (hooks.acceptMessage(sender, message)) {
             target.onMessage(sender, message);
           }
         });
@@ -162,7 +172,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     queueEvent(
         target -> {
           bundleBytes.releaseBytes(member, costBytes);
-          admission.complete(hooks.submitBundle(target, bundle));
+          timers.updateTracker(tracker -> tracker.onSubmitted(bundle.getHeader()));
+admission.complete(hooks.submitBundle(target, bundle));
         });
     return admission;
   }
@@ -224,12 +235,14 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   private Replica advanceClock() {
+timers.updateTracker(StageTracker::onEventStarted);
     Replica target = Objects.requireNonNull(replica);
     target.setTime(getReplicaTimeMs(), hooks.getWallClockMs(), HealthChecks.getMonotonicMs());
     return target;
   }
 
   private void pollReplica() {
+long pollStartNs = System.nanoTime();
     Replica target = advanceClock();
     target.setQueueDelayUs((int) queueDelayUs);
     long deadlineMs =
@@ -246,6 +259,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
       deadlineMs = Math.min(deadlineMs, nextStatusMs);
     }
     setTimer(deadlineMs);
+timers.recordSince(Stage.PROTOCOL_POLL, pollStartNs);
   }
 
   private void logStatusChanges() {

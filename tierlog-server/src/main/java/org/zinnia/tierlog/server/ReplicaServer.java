@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.server.monitoring.DurationRecorder;
+import org.zinnia.tierlog.storage.MarkStorage;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,6 +60,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private static final int MAX_QUEUED_CLIENT_READS = 1024;
 
   private final Lifecycle lifecycle = new Lifecycle();
+  private final ReplicaTimers timers = new ReplicaTimers();
 
   /** Closed in reverse order of creation, so the store is last. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
@@ -120,7 +123,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               configuration.listActiveMembers().size(),
               Runtime.getRuntime().maxMemory());
       EventLoops loops = addResource(new EventLoops(coreCount));
-      protocol = new ProtocolThread(loops.getControlLoop(), lifecycle, hooks);
+      protocol = new ProtocolThread(loops.getControlLoop(), lifecycle, hooks, timers);
       ExecutionSupervisor execution =
           new ExecutionSupervisor(config, epochs, store, protocol, lifecycle);
       transport = new Transport(epochs, self, identity, settings, loops, protocol, hooks);
@@ -255,6 +258,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   @Override
+  public void recordDurations(DurationRecorder recorder) {
+    protocol.queueEvent(replica -> timers.startRecording(recorder, replica, transport));
+  }
+
+  @Override
   public long getQueuedBytes() {
     return transport.getQueuedBytes();
   }
@@ -363,8 +371,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         addResource(
             SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions()));
     epochs.addVerifiedBoundaries(store.getBoundaries());
-    MarkFile mark = new MarkFile(config, clusterId);
-    LOGGER.log(Level.INFO, "the high-water mark is " + mark.getPath());
+    MarkFile markFile = new MarkFile(config, clusterId);
+MarkStorage mark = new TimedMarkStorage(markFile, timers);
+    LOGGER.log(Level.INFO, "the high-water mark is " + markFile.getPath());
     Checks.checkArgument(
         !store.needsMigration() || hooks.isMigrationConfirmed(),
         "%s was last used before release 0.3.0, and may be an old copy. Run 'tierlog migrate' if it is the directory on which this member's replica last ran, and otherwise 'tierlog migrate --restored'",

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.server.monitoring.Stage;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -35,6 +36,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final Lifecycle lifecycle;
   private final LogService service;
   private final ServerHooks hooks;
+  private final ReplicaTimers timers;
   private final IntConsumer misbehaviorPenalty;
   private final ExecutionSupervisor execution;
   private final CoalescingTask syncTask;
@@ -54,17 +56,22 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     this.lifecycle = lifecycle;
     this.service = service;
     this.hooks = hooks;
+this.timers = protocol.getTimers();
     this.misbehaviorPenalty = misbehaviorPenalty;
     this.execution = execution;
     Runnable sync =
         () -> {
-          long position = store.sync();
+          long startNs = System.nanoTime();
+long position = store.sync();
+timers.recordSince(Stage.SYNC_LOG, startNs);
           protocol.queueEvent(replica -> replica.onSynced(position));
         };
     this.syncTask = new CoalescingTask(syncThread, lifecycle.guardTask("a sync", sync));
     Runnable safetySync =
         () -> {
-          SafetySync result = store.syncSafetyState();
+          long startNs = System.nanoTime();
+SafetySync result = store.syncSafetyState();
+timers.recordSince(Stage.SYNC_SAFETY, startNs);
           protocol.queueEvent(replica -> replica.onSafetySynced(result));
         };
     this.safetySyncTask =
@@ -129,6 +136,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   @Override
   public void onCommitted(CommittedBlock block) {
     hooks.onCommitted(block);
+timers.updateTracker(tracker -> tracker.onCommitted(block));
     service.onCommitted(block);
     requestExecution();
   }
@@ -137,6 +145,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   public void onSaved(SavedCheckpoint checkpoint) {
     hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
+timers.updateTracker(tracker -> tracker.onSaved(checkpoint.order().checkpoint().height()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
 
+import org.zinnia.tierlog.consensus.ProposalTracer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -189,6 +190,7 @@ final class BlockProcessor {
         return fault;
       }
       entry.stage = BlockInbox.Stage.HEADER_VALID;
+clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
     }
     long executedHeight = block.checkpoint().executedHeight();
     boolean repeatsState = executedHeight == parent.checkpoint().executedHeight();
@@ -198,7 +200,8 @@ final class BlockProcessor {
     if (!rules.isCutValid(parent, block.cut())) {
       return "a tip does not extend its lane's previous tip within the byte limit";
     }
-    Hash stateDigest =
+    clock.getTracer().traceStep(ProposalTracer.Step.DATA_AVAILABLE, proposal);
+Hash stateDigest =
         repeatsState ? parent.checkpoint().stateDigest() : executedStates.getDigest(executedHeight);
     LogState log = chain.sequence(parent, block.cut());
     if (!parent.endsEpoch(epoch)

@@ -14,6 +14,9 @@ public interface MonitoredReplica {
 
   TrafficCounters getTrafficCounters();
 
+  /** Starts to time the stages and the round trips to peers. */
+  void recordDurations(DurationRecorder recorder);
+
   /** Returns none unless an archive is configured. */
   Optional<Archiver> getArchiver();
 

@@ -21,6 +21,7 @@ public final class MonitoringServer implements AutoCloseable {
   private static final String MAX_TRANSFER_S = "10";
 
   private final HTTPServer server;
+  private final DurationHistograms histograms;
   private volatile @Nullable MonitoredReplica replica;
 
   /** Starts to listen. */
@@ -30,6 +31,7 @@ public final class MonitoringServer implements AutoCloseable {
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MAX_TRANSFER_S);
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", MAX_TRANSFER_S);
     PrometheusRegistry registry = new PrometheusRegistry();
+histograms = new DurationHistograms(registry);
     ReplicaMetrics.registerMetrics(registry, () -> replica, member, dataDirectory);
     try {
       server =
@@ -49,6 +51,9 @@ public final class MonitoringServer implements AutoCloseable {
   /** Sets the running replica, or null while there is none. */
   public void setReplica(@Nullable MonitoredReplica replica) {
     this.replica = replica;
+if (replica != null) {
+replica.recordDurations(histograms);
+}
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.monitoring;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -73,6 +74,11 @@ class MonitoringServerTest {
       try (ReplicaServer _ = startReplica(cluster, leader);
           ReplicaServer _ = startReplica(cluster, (leader + 2) % TestCluster.MEMBER_COUNT)) {
         Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
+        for (String series :
+            List.of("stage_seconds_count\\{stage=\"block_voter_sync\"", "round_trip_seconds_count\\{.*")) {
+          Pattern observed = Pattern.compile(series + "} [1-9]");
+          Conditions.waitUntil(series, () -> observed.matcher(fetchPage("/metrics")).find());
+        }
         String metrics = fetchPage("/metrics");
         assertThat(metrics)
             .contains("tierlog_ready 1.0", "tierlog_lane_stalled{lane=\"0\"} 0.0")
@@ -149,7 +155,7 @@ class MonitoringServerTest {
   }
 
   private static Set<String> findMetricNames(String text) {
-    return METRIC_NAME.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
+    return METRIC_NAME.matcher(text).results().map(name -> name.group().replaceFirst("_seconds_(bucket|count|sum)$", "_seconds")).collect(Collectors.toSet());
   }
 
   /** Returns the status code, a space and the body. */

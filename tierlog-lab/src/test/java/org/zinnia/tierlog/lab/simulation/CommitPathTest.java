@@ -1,0 +1,140 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import java.util.ArrayList;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import java.util.HashMap;
+import java.util.HashSet;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import java.util.List;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import java.util.Map;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Run;
+import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.server.ServerHooks;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+
+/** Pipelined blocks, collectors and early replies, on idle machines. Times are virtual. */
+class CommitPathTest {
+  private final Map<Long, Long> proposalTimesMs = new HashMap<>();
+  private final List<Long> overseasDelaysMs = new ArrayList<>();
+  private final Set<Integer> faultyMembers = new HashSet<>();
+  private int faultCount;
+
+  enum Fault {
+    /** Its votes reach only the collectors, so every correct member must still vote. */
+    VOTES_ONLY_TO_COLLECTORS,
+    FORGES_COPIES,
+    DROPS_CERTIFICATES
+  }
+
+  /** Two rounds of the central leader take 92 ms, and its announcement 51 ms more to overseas. */
+  @ParameterizedTest(name = "{0} members")
+  @ValueSource(ints = {24, 105})
+  void theFarthestRegionHasAReceiptBeforeTheLeaderCouldAnnounceTheCommit(int memberCount) {
+    Cluster cluster = startCluster(createSpec(memberCount));
+
+    cluster.getScheduler().runFor(2000);
+
+    assertThat(overseasDelaysMs).hasSizeGreaterThan(10);
+    assertThat(overseasDelaysMs.stream().sorted().toList().get(overseasDelaysMs.size() / 2))
+        .isLessThan(92 + 51);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFaultyThirdCostsNoViewChange(Fault fault) {
+    ClusterSpec spec = createSpec(16);
+    for (int member = 0; member < spec.memberCount(); member++) {
+      spec =
+          spec.withMachine(
+              member, new ClusterSpec.MachineSpec(member, createHooks(member, fault), true));
+    }
+    Cluster cluster = startCluster(spec);
+    cluster.addObserver(new NoViewChange());
+    // These include the collectors of all three regions.
+    faultyMembers.addAll(List.of(0, 2, 3, 5, 7));
+
+    cluster.getScheduler().runFor(5000);
+
+    new ProgressResumes(cluster).waitUntilSaved();
+    assertThat(faultCount).isPositive();
+    assertThat(overseasDelaysMs).hasSizeGreaterThan(10).allMatch(delayMs -> delayMs < 1000);
+  }
+
+  private static ClusterSpec createSpec(int memberCount) {
+    return ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
+  }
+
+  /** Starts a client at member 15, which is overseas. */
+  private Cluster startCluster(ClusterSpec spec) {
+    Cluster cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 15);
+    cluster.getMachines().forEach(machine -> machine.setQueueDelayUs(0));
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onProposalAppended(Machine machine, Proposal proposal) {
+            if (proposal.getEngine().isTopLayer()) {
+              proposalTimesMs.putIfAbsent(proposal.getHeight(), cluster.getScheduler().getNowMs());
+            }
+          }
+
+          @Override
+          public void onSaved(SavedCheckpoint saved, Run run) {
+            overseasDelaysMs.add(
+                cluster.getScheduler().getNowMs()
+                    - proposalTimesMs.get(saved.order().checkpoint().height()));
+          }
+        });
+    cluster.getScheduler().runFor(3000);
+    overseasDelaysMs.clear();
+    return cluster;
+  }
+
+  private ServerHooks createHooks(int member, Fault fault) {
+    return new ServerHooks() {
+      @Override
+      public Network decorateNetwork(Network network) {
+        return (members, message) -> {
+          PeerMessage sent = faultyMembers.contains(member) ? applyFault(fault, message) : message;
+          faultCount += message.equals(sent) ? 0 : 1;
+          if (sent != null) {
+            network.multicast(members, sent);
+          }
+        };
+      }
+    };
+  }
+
+  private static PeerMessage applyFault(Fault fault, PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.Agreement(EngineMessage.Vote vote)
+          when fault == Fault.VOTES_ONLY_TO_COLLECTORS && vote.getEngine().isTopLayer() ->
+          null;
+      case PeerMessage.Agreement(EngineMessage.Heartbeat announcement)
+          when fault == Fault.DROPS_CERTIFICATES && announcement.getEngine().isTopLayer() ->
+          null;
+      case PeerMessage.GroupReport report when fault == Fault.FORGES_COPIES -> {
+        Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
+        votes.replaceAll(
+            (_, vote) ->
+                new EngineMessage.Vote(vote.statement(), AggregateSignature.NONE.signature()));
+        yield new PeerMessage.GroupReport(report.engine(), votes, report.statuses());
+      }
+      default -> message;
+    };
+  }
+}
