@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.consensus;
 
+import java.util.TreeSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
@@ -47,6 +49,9 @@ final class Proposer {
    */
   private long contentHeight;
 
+  /** Such proposals above {@link #coveredHeight}. */
+  private final NavigableSet<Long> contentHeights = new TreeSet<>();
+
   /** The height that is committed, or that the last proposal's certificate will commit. */
   private long coveredHeight;
 
@@ -80,6 +85,7 @@ final class Proposer {
     this.justify = base;
     this.tip = base.getProposal();
     this.contentHeight = tip.height() + 1;
+contentHeights.add(contentHeight);
     this.coveredHeight = tip.height();
     this.commitVotes = new CommitVotes(config, peers, clock);
     this.clock = clock;
@@ -176,10 +182,9 @@ clock.getTracer().traceStep(ProposalTracer.Step.COMMIT_CERTIFIED, commit.stateme
   }
 
   private void tryPropose() {
+    contentHeights.headSet(coveredHeight, true).clear();
     boolean isCommitOwed =
-        coveredHeight < contentHeight
-            && coveredHeight < justify.getProposal().height()
-            && !commitVotes.isPending();
+        contentHeights.floor(justify.getProposal().height()) != null && !commitVotes.isPending();
     if (pacer.isProposalDue(uncertified.size())) {
 traceBuildStart();
       Payload payload =
@@ -217,7 +222,8 @@ clock.getTracer().traceStep(ProposalTracer.Step.BUILD_STARTED, config.validators
     coveredHeight = justify.getProposal().height();
     if (proposal.needsCommit()) {
       contentHeight = tip.height();
-    }
+contentHeights.add(contentHeight);
+}
     uncertified.put(
         tip.height(),
         new Uncertified(

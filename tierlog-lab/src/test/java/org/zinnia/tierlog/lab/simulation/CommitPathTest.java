@@ -76,7 +76,8 @@ class CommitPathTest {
   }
 
   private static ClusterSpec createSpec(int memberCount) {
-    return ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
+    ClusterSpec spec = ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
+return spec.withParameters(spec.parameters().withLeaderRegion("central"));
   }
 
   /** Starts a client at member 15, which is overseas. */
