@@ -3,11 +3,11 @@ package org.zinnia.tierlog.cli;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Sums the duration histograms of scraped metrics pages, by the value of their one label. */
 final class HistogramTotals {
@@ -38,7 +38,8 @@ final class HistogramTotals {
       } else {
         buckets
             .computeIfAbsent(sample.group(1), _ -> new TreeMap<>())
-            .merge(Double.parseDouble(sample.group(2).replace("Inf", "Infinity")), value, Double::sum);
+            .merge(
+                Double.parseDouble(sample.group(2).replace("Inf", "Infinity")), value, Double::sum);
       }
     }
   }

@@ -1,31 +1,31 @@
 package org.zinnia.tierlog.cli;
 
-import org.zinnia.tierlog.protocol.cluster.Address;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import org.zinnia.tierlog.protocol.Checks;
-import java.util.Collection;
-import java.time.Duration;
-import org.zinnia.tierlog.server.monitoring.DurationHistograms;
-import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import org.zinnia.tierlog.protocol.cluster.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.server.monitoring.DurationHistograms;
 import org.zinnia.tierlog.server.monitoring.Stage;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -45,7 +45,8 @@ final class LatencyCommand implements Callable<Integer> {
   @Option(
       names = "--duration-s",
       paramLabel = "T",
-      description = "How long to measure; 0 covers each process's life (default: ${DEFAULT-VALUE}).")
+      description =
+          "How long to measure; 0 covers each process's life (default: ${DEFAULT-VALUE}).")
   int durationS = 10;
 
   @Mixin Output output = new Output();
@@ -152,7 +153,8 @@ final class LatencyCommand implements Callable<Integer> {
           output.printProgress(response.getKey() + " serves no " + DurationHistograms.STAGE_METRIC);
         }
       } catch (ExecutionException e) {
-        output.printProgress("cannot read the metrics of " + response.getKey() + ": " + e.getCause());
+        output.printProgress(
+            "cannot read the metrics of " + response.getKey() + ": " + e.getCause());
       }
     }
     return pages;
@@ -167,7 +169,8 @@ final class LatencyCommand implements Callable<Integer> {
     text.append("stage                       count  mean_ms  p50_ms  p99_ms\n");
     for (HistogramTotals.Summary stage : result.stages()) {
       text.append(formatRow(stage)).append("  ");
-      text.append(Stage.valueOf(stage.name().toUpperCase(Locale.ROOT)).getDescription()).append('\n');
+      text.append(Stage.valueOf(stage.name().toUpperCase(Locale.ROOT)).getDescription())
+          .append('\n');
     }
     text.append("\nround trip to region        count  mean_ms  p50_ms  p99_ms\n");
     result.roundTrips().forEach(region -> text.append(formatRow(region)).append('\n'));
@@ -185,6 +188,8 @@ final class LatencyCommand implements Callable<Integer> {
   }
 
   private static String formatBound(@Nullable Double boundMs) {
-    return boundMs == null ? "more" : String.format(Locale.ROOT, boundMs < 1 ? "<%.2f" : "<%.0f", boundMs);
+    return boundMs == null
+        ? "more"
+        : String.format(Locale.ROOT, boundMs < 1 ? "<%.2f" : "<%.0f", boundMs);
   }
 }

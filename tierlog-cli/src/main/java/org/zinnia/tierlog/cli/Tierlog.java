@@ -31,7 +31,7 @@ public final class Tierlog {
           MigrateCommand.class,
           StartCommand.class,
           StatusCommand.class,
-LatencyCommand.class,
+          LatencyCommand.class,
           SubmitCommand.class,
           ReadCommand.class,
           QueryCommand.class,

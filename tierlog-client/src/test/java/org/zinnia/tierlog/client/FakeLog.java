@@ -319,9 +319,7 @@ public final class FakeLog {
       int member = epoch.getCommittees().get(lane).getMembers().get(slot);
       return new Reply(
           member,
-          FakeCluster.getKeys(member)
-              .reply()
-              .sign(Reply.createMessage(epoch, order.checkpoint())));
+          FakeCluster.getKeys(member).reply().sign(Reply.createMessage(epoch, order.checkpoint())));
     }
 
     SavedCheckpoint createSaved() {

@@ -27,8 +27,6 @@ public record EngineConfig(
     return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
   }
 
-  
-
   /**
    * Returns true for a lane, whose leader sends heartbeats when it has no work. Tier 2's leader
    * always commits, and announces each commit at once.
@@ -72,8 +70,6 @@ public record EngineConfig(
   int roundTripMs() {
     return timing.roundTripMs();
   }
-
-  
 
   /** Returns the time between the proposals of a leader that is short of CPU. */
   int getMaxProposalIntervalMs() {

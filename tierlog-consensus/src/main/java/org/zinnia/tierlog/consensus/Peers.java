@@ -74,8 +74,8 @@ final class Peers {
   }
 
   ProposalTracer getTracer() {
- return clock.getTracer();
-}
+    return clock.getTracer();
+  }
 
   @Nullable EngineMessage takeLoopback() {
     return loopback.poll();

@@ -47,8 +47,8 @@ final class ProposalPacer {
   }
 
   /**
-   * Returns whether the last proposal's certificate is so early that an empty proposal should commit
-   * it, instead of the next regular one.
+   * Returns whether the last proposal's certificate is so early that an empty proposal should
+   * commit it, instead of the next regular one.
    */
   boolean isEmptyProposalDue() {
     return clock.getNowMs() < lastProposalMs + config.computeEarlyCommitMs(computeIntervalMs());
@@ -72,7 +72,9 @@ final class ProposalPacer {
 
   private int computeIntervalMs() {
     return Math.clamp(
-        (long) config.proposalIntervalMs() * clock.getQueueDelayUs() / StepClock.BUSY_QUEUE_DELAY_US,
+        (long) config.proposalIntervalMs()
+            * clock.getQueueDelayUs()
+            / StepClock.BUSY_QUEUE_DELAY_US,
         config.getMinProposalIntervalMs(),
         config.getMaxProposalIntervalMs());
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.consensus;
 
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.log.Proposal;
+
 /** Tells the shell when a proposal passes each step, for metrics. It affects no decision. */
 public interface ProposalTracer {
   ProposalTracer NONE = (_, _, _) -> {};

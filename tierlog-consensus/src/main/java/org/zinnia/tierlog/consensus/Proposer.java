@@ -1,10 +1,10 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.TreeSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -61,7 +61,10 @@ final class Proposer {
   private boolean isAnnouncementDue;
 
   private record Uncertified(
-      EngineMessage.Propose message, VoteStatement statement, SignatureCollector votes, long proposedAtMs) {}
+      EngineMessage.Propose message,
+      VoteStatement statement,
+      SignatureCollector votes,
+      long proposedAtMs) {}
 
   Proposer(
       EngineConfig config,
@@ -85,7 +88,7 @@ final class Proposer {
     this.justify = base;
     this.tip = base.getProposal();
     this.contentHeight = tip.height() + 1;
-contentHeights.add(contentHeight);
+    contentHeights.add(contentHeight);
     this.coveredHeight = tip.height();
     this.commitVotes = new CommitVotes(config, peers, clock);
     this.clock = clock;
@@ -120,17 +123,18 @@ contentHeights.add(contentHeight);
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
     pacer.onCertificate(pending.proposedAtMs());
-clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().proposal());
+    clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().proposal());
     nextRetransmission.restart(config.getRetransmissionMs());
     if (justify.isCommit()) {
       recordCommit(justify);
     }
-    
+
     if (config.usesCommitVotes() && committedHeight < contentHeight) {
       commitVotes.addRequest(justify);
     }
     // No proposal follows the commit of a boundary.
-    if (config.usesCommitVotes() || pending.message().proposal().getBlock().checkpoint().isBoundary()) {
+    if (config.usesCommitVotes()
+        || pending.message().proposal().getBlock().checkpoint().isBoundary()) {
       sendHeartbeat(justify);
     } else {
       isAnnouncementDue = justify.isCommit();
@@ -154,11 +158,15 @@ clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().pro
     committedHeight = Math.max(committedHeight, commit.getCommitted().height());
     coveredHeight = Math.max(coveredHeight, committedHeight);
     commitVotes.removeUpTo(committedHeight);
-clock.getTracer().traceStep(ProposalTracer.Step.COMMIT_CERTIFIED, commit.statement().engine(), committedHeight);
+    clock
+        .getTracer()
+        .traceStep(
+            ProposalTracer.Step.COMMIT_CERTIFIED, commit.statement().engine(), committedHeight);
   }
 
   void poll() {
-    if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH && chain.holds(tip)) {
+    if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH
+        && chain.holds(tip)) {
       tryPropose();
     }
     if (isAnnouncementDue) {
@@ -177,7 +185,6 @@ clock.getTracer().traceStep(ProposalTracer.Step.COMMIT_CERTIFIED, commit.stateme
       for (Uncertified pending : uncertified.tailMap(firstHeight).values()) {
         peers.multicast(member -> !pending.votes().hasShare(member), pending.message());
       }
-      
     }
   }
 
@@ -186,7 +193,7 @@ clock.getTracer().traceStep(ProposalTracer.Step.COMMIT_CERTIFIED, commit.stateme
     boolean isCommitOwed =
         contentHeights.floor(justify.getProposal().height()) != null && !commitVotes.isPending();
     if (pacer.isProposalDue(uncertified.size())) {
-traceBuildStart();
+      traceBuildStart();
       Payload payload =
           host.createPayload(
               tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
@@ -195,7 +202,7 @@ traceBuildStart();
         propose(payload, nonces.takeAll());
       }
     } else if (isCommitOwed && uncertified.isEmpty() && pacer.isEmptyProposalDue()) {
-traceBuildStart();
+      traceBuildStart();
       Payload payload = host.createEmptyPayload(tip);
       if (payload != null) {
         pacer.onEmptyProposal();
@@ -204,11 +211,12 @@ traceBuildStart();
     }
   }
 
-  
-
   private void traceBuildStart() {
-clock.getTracer().traceStep(ProposalTracer.Step.BUILD_STARTED, config.validators().getEngine(), tip.height() + 1);
-}
+    clock
+        .getTracer()
+        .traceStep(
+            ProposalTracer.Step.BUILD_STARTED, config.validators().getEngine(), tip.height() + 1);
+  }
 
   private void propose(Payload payload, List<Nonce> proposedNonces) {
     Proposal proposal = new Proposal(view, tip, justify, proposedNonces, payload);
@@ -222,15 +230,18 @@ clock.getTracer().traceStep(ProposalTracer.Step.BUILD_STARTED, config.validators
     coveredHeight = justify.getProposal().height();
     if (proposal.needsCommit()) {
       contentHeight = tip.height();
-contentHeights.add(contentHeight);
-}
+      contentHeights.add(contentHeight);
+    }
     uncertified.put(
         tip.height(),
         new Uncertified(
-            message, statement, new SignatureCollector(config.validators(), peers, statement), clock.getNowMs()));
+            message,
+            statement,
+            new SignatureCollector(config.validators(), peers, statement),
+            clock.getNowMs()));
     host.addOwnProposal(proposal);
     peers.broadcast(message);
-clock.getTracer().traceStep(ProposalTracer.Step.PROPOSED, proposal);
+    clock.getTracer().traceStep(ProposalTracer.Step.PROPOSED, proposal);
   }
 
   private void sendHeartbeat(QuorumCertificate certificate) {

@@ -40,8 +40,8 @@ public final class StepClock {
   }
 
   /**
-   * Returns for how long events have recently waited for the protocol thread, whether behind its own
-   * work or for a processor. A replica whose shell does not measure it counts as busy.
+   * Returns for how long events have recently waited for the protocol thread, whether behind its
+   * own work or for a processor. A replica whose shell does not measure it counts as busy.
    */
   public int getQueueDelayUs() {
     return queueDelayUs;

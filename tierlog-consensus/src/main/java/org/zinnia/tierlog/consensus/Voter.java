@@ -109,7 +109,7 @@ final class Voter {
     }
 
     peers.getTracer().traceStep(ProposalTracer.Step.ACCEPTED, proposal);
-pending.add(message);
+    pending.add(message);
     pending.removeIf(
         other -> other.proposal().getHeight() <= acceptedHeight - EngineConfig.PIPELINE_DEPTH);
   }
@@ -140,7 +140,7 @@ pending.add(message);
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
         safety.tryVote(message, this::sendVote);
-peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
+        peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
       }
     }
   }
@@ -159,7 +159,10 @@ peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
     lastVote = vote;
     peers.send(leader, vote);
     host.onVoteSent(vote);
-peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SENT, vote.getEngine(), vote.statement().proposal().height());
+    peers
+        .getTracer()
+        .traceStep(
+            ProposalTracer.Step.VOTE_SENT, vote.getEngine(), vote.statement().proposal().height());
     if (vote.statement().proposal().height() <= contentHeight) {
       onAwaitingCommit.accept(vote.statement());
     }

@@ -1,14 +1,16 @@
 package org.zinnia.tierlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
-import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.cluster.Timing;
-import org.junit.jupiter.params.provider.ValueSource;
+
 /** Tier 2's pacing among 300 members, for a leader that always has work. */
 class ProposalPacerTest {
   private final StepClock clock = new StepClock(0, 0);

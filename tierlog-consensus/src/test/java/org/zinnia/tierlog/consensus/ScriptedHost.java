@@ -33,7 +33,6 @@ final class ScriptedHost implements EngineHost, Chain {
   Nonce nextNonce = ValidatorFixture.NONCE;
   final Set<Nonce> rivalNonces = new HashSet<>();
   boolean isLeaderCensoring;
-  
 
   private final ProposalRef root;
   private final Supplier<Payload> payloads;
@@ -124,8 +123,6 @@ final class ScriptedHost implements EngineHost, Chain {
   public boolean isLeaderCensoring() {
     return isLeaderCensoring;
   }
-
-  
 
   @Override
   public boolean isDiskTrusted() {

@@ -214,8 +214,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     return flow.isOverloaded();
   }
 
-  
-
   @Override
   public boolean isBodyArriving() {
     return lane.isBodyArriving();

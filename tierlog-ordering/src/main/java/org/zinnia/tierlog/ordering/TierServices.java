@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.ordering;
 
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -12,6 +11,7 @@ import org.zinnia.tierlog.core.service.DiskTrust;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
 /**
  * What the hosts of both tiers need from the replica. It outlives an epoch. They give each of their
@@ -27,4 +27,5 @@ public record TierServices(
     DiskTrust diskTrust,
     DiskMonitor diskMonitor,
     ClockMonitor clockMonitor,
-    MisbehaviorRecord misbehavior, Consumer<Checkpoint> lockListener) {}
+    MisbehaviorRecord misbehavior,
+    Consumer<Checkpoint> lockListener) {}

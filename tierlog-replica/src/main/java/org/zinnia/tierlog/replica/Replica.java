@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.replica;
 
-import org.zinnia.tierlog.consensus.ProposalTracer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.consensus.Engine;
+import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.InboundMessage;
@@ -156,12 +156,13 @@ public final class Replica {
             diskTrust,
             diskMonitor,
             clockMonitor,
-            misbehavior, replySigner::onLockSynced);
+            misbehavior,
+            replySigner::onLockSynced);
     this.states = states;
     this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
     this.sync =
         new HistorySync(tierServices, epochs, store, network, listener, states, syncOptions);
-    
+
     this.replyCollector = new ReplyCollector(clock, outbox, listener);
     this.nonceRequester = new NonceRequester(clock, outbox);
 

@@ -48,7 +48,8 @@ class RecoveryMarkerTest {
             fixture.diskTrust,
             fixture.diskMonitor,
             fixture.clockMonitor,
-            fixture.misbehavior, _ -> {});
+            fixture.misbehavior,
+            _ -> {});
     var _ =
         new EpochRuntime(
             services,

@@ -1,9 +1,6 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.server.monitoring.StageTracker;
-import org.zinnia.tierlog.consensus.StepClock;
 import io.netty.channel.EventLoop;
-import org.zinnia.tierlog.server.monitoring.Stage;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -13,6 +10,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.mempool.entry.Admission;
@@ -27,6 +25,8 @@ import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.api.AllowanceQueries;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.monitoring.HealthChecks;
+import org.zinnia.tierlog.server.monitoring.Stage;
+import org.zinnia.tierlog.server.monitoring.StageTracker;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.SharedQuota;
 import org.zinnia.tierlog.server.transport.MessageReceiver;
@@ -103,8 +103,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   }
 
   ReplicaTimers getTimers() {
- return timers;
-}
+    return timers;
+  }
 
   /** Logs how the status has changed since the replica's start, and every later change. */
   void startStatusLog() {
@@ -122,7 +122,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
       loop.execute(
           () -> {
             recordQueueDelay(System.nanoTime() - queuedNs);
-timers.recordSince(Stage.PROTOCOL_QUEUE, queuedNs);
+            timers.recordSince(Stage.PROTOCOL_QUEUE, queuedNs);
             handleEvent(event);
           });
     } catch (RejectedExecutionException _) {
@@ -135,7 +135,7 @@ timers.recordSince(Stage.PROTOCOL_QUEUE, queuedNs);
     handleEvent(
         target -> {
           timers.onMessage(sender, message.getMessage());
-if (hooks.acceptMessage(sender, message)) {
+          if (hooks.acceptMessage(sender, message)) {
             target.onMessage(sender, message);
           }
         });
@@ -173,7 +173,7 @@ if (hooks.acceptMessage(sender, message)) {
         target -> {
           bundleBytes.releaseBytes(member, costBytes);
           timers.updateTracker(tracker -> tracker.onSubmitted(bundle.getHeader()));
-admission.complete(hooks.submitBundle(target, bundle));
+          admission.complete(hooks.submitBundle(target, bundle));
         });
     return admission;
   }
@@ -235,14 +235,14 @@ admission.complete(hooks.submitBundle(target, bundle));
   }
 
   private Replica advanceClock() {
-timers.updateTracker(StageTracker::onEventStarted);
+    timers.updateTracker(StageTracker::onEventStarted);
     Replica target = Objects.requireNonNull(replica);
     target.setTime(getReplicaTimeMs(), hooks.getWallClockMs(), HealthChecks.getMonotonicMs());
     return target;
   }
 
   private void pollReplica() {
-long pollStartNs = System.nanoTime();
+    long pollStartNs = System.nanoTime();
     Replica target = advanceClock();
     target.setQueueDelayUs((int) queueDelayUs);
     long deadlineMs =
@@ -259,7 +259,7 @@ long pollStartNs = System.nanoTime();
       deadlineMs = Math.min(deadlineMs, nextStatusMs);
     }
     setTimer(deadlineMs);
-timers.recordSince(Stage.PROTOCOL_POLL, pollStartNs);
+    timers.recordSince(Stage.PROTOCOL_POLL, pollStartNs);
   }
 
   private void logStatusChanges() {

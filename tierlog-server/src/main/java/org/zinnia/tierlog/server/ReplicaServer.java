@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.server.monitoring.DurationRecorder;
-import org.zinnia.tierlog.storage.MarkStorage;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +34,7 @@ import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.config.StagedBuild;
+import org.zinnia.tierlog.server.monitoring.DurationRecorder;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
 import org.zinnia.tierlog.server.runtime.BuildInfo;
 import org.zinnia.tierlog.server.runtime.EventLoops;
@@ -47,6 +46,7 @@ import org.zinnia.tierlog.server.transport.TransportSettings;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.TieredDisk;
 
@@ -372,7 +372,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
             SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions()));
     epochs.addVerifiedBoundaries(store.getBoundaries());
     MarkFile markFile = new MarkFile(config, clusterId);
-MarkStorage mark = new TimedMarkStorage(markFile, timers);
+    MarkStorage mark = new TimedMarkStorage(markFile, timers);
     LOGGER.log(Level.INFO, "the high-water mark is " + markFile.getPath());
     Checks.checkArgument(
         !store.needsMigration() || hooks.isMigrationConfirmed(),

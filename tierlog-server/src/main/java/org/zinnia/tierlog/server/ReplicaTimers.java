@@ -1,14 +1,15 @@
 package org.zinnia.tierlog.server;
 
 import java.util.function.Consumer;
-import org.zinnia.tierlog.server.monitoring.DurationRecorder;
-import org.zinnia.tierlog.core.port.Network;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.replica.Replica;
+import org.zinnia.tierlog.server.monitoring.DurationRecorder;
 import org.zinnia.tierlog.server.monitoring.RoundTripProbe;
-import org.zinnia.tierlog.server.monitoring.StageTracker;
 import org.zinnia.tierlog.server.monitoring.Stage;
+import org.zinnia.tierlog.server.monitoring.StageTracker;
+
 /** A replica's measurements of time. They do nothing unless it is monitored. */
 final class ReplicaTimers {
   private volatile @Nullable DurationRecorder recorder;

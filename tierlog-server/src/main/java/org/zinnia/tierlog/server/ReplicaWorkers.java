@@ -1,13 +1,11 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.server.monitoring.Stage;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
@@ -16,6 +14,7 @@ import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.api.LogService;
+import org.zinnia.tierlog.server.monitoring.Stage;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.CpuMeter;
 import org.zinnia.tierlog.server.runtime.RateLimitedLog;
@@ -56,22 +55,22 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     this.lifecycle = lifecycle;
     this.service = service;
     this.hooks = hooks;
-this.timers = protocol.getTimers();
+    this.timers = protocol.getTimers();
     this.misbehaviorPenalty = misbehaviorPenalty;
     this.execution = execution;
     Runnable sync =
         () -> {
           long startNs = System.nanoTime();
-long position = store.sync();
-timers.recordSince(Stage.SYNC_LOG, startNs);
+          long position = store.sync();
+          timers.recordSince(Stage.SYNC_LOG, startNs);
           protocol.queueEvent(replica -> replica.onSynced(position));
         };
     this.syncTask = new CoalescingTask(syncThread, lifecycle.guardTask("a sync", sync));
     Runnable safetySync =
         () -> {
           long startNs = System.nanoTime();
-SafetySync result = store.syncSafetyState();
-timers.recordSince(Stage.SYNC_SAFETY, startNs);
+          SafetySync result = store.syncSafetyState();
+          timers.recordSince(Stage.SYNC_SAFETY, startNs);
           protocol.queueEvent(replica -> replica.onSafetySynced(result));
         };
     this.safetySyncTask =
@@ -136,7 +135,7 @@ timers.recordSince(Stage.SYNC_SAFETY, startNs);
   @Override
   public void onCommitted(CommittedBlock block) {
     hooks.onCommitted(block);
-timers.updateTracker(tracker -> tracker.onCommitted(block));
+    timers.updateTracker(tracker -> tracker.onCommitted(block));
     service.onCommitted(block);
     requestExecution();
   }
@@ -145,15 +144,13 @@ timers.updateTracker(tracker -> tracker.onCommitted(block));
   public void onSaved(SavedCheckpoint checkpoint) {
     hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
-timers.updateTracker(tracker -> tracker.onSaved(checkpoint.order().checkpoint().height()));
+    timers.updateTracker(tracker -> tracker.onSaved(checkpoint.order().checkpoint().height()));
   }
 
   @Override
   public OptionalInt measureCpuPercent() {
     return cpuMeter.measureLoadPercent();
   }
-
-  
 
   @Override
   public void onMisbehavior(int member, String cause) {

@@ -1,8 +1,9 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.storage.MarkStorage;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.server.monitoring.Stage;
+import org.zinnia.tierlog.storage.MarkStorage;
+
 /** Records the duration of each write of the mark. */
 record TimedMarkStorage(MarkStorage storage, ReplicaTimers timers) implements MarkStorage {
   @Override

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.core.message;
 
-import java.util.stream.IntStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
@@ -84,7 +84,8 @@ final class GroupMessageCodec {
       out.write(status.engine()).writeLong(status.executedHeight());
       out.writeList(
           IntStream.range(0, lanes.size()).boxed().toList(),
-          (_, lane) -> out.writeOptional(isRepeated(lane, lanes.get(lane)) ? null : lanes.get(lane)));
+          (_, lane) ->
+              out.writeOptional(isRepeated(lane, lanes.get(lane)) ? null : lanes.get(lane)));
       previous = lanes;
     }
 
@@ -100,7 +101,9 @@ final class GroupMessageCodec {
       LaneStatus status = in.readOptional(LaneStatus::decode);
       if (status == null ? lane >= previous.size() : isRepeated(lane, status)) {
         throw new DecodeException(
-            "the status of lane " + lane + " is not omitted exactly if it repeats the previous one");
+            "the status of lane "
+                + lane
+                + " is not omitted exactly if it repeats the previous one");
       }
       return status == null ? previous.get(lane) : status;
     }

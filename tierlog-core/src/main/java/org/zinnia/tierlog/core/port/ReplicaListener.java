@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.OptionalInt;
-import java.util.function.Supplier;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
@@ -56,8 +55,6 @@ public interface ReplicaListener {
 
   /** Reports a message that no correct replica sends. It has been ignored. */
   void onMisbehavior(int member, String cause);
-
-  
 
   /** Returns whether the application jar with that hash is installed. */
   default boolean hasApplicationJar(Hash jarSha256) {

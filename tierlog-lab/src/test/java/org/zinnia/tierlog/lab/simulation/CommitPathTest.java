@@ -1,31 +1,32 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+
 import java.util.ArrayList;
-import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
-import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
-import org.zinnia.tierlog.consensus.message.EngineMessage;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import java.util.List;
-import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import java.util.Map;
-import org.zinnia.tierlog.core.port.Network;
-import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
+import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.ServerHooks;
-import java.util.Set;
-import java.util.TreeMap;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 
 /** Pipelined blocks, collectors and early replies, on idle machines. Times are virtual. */
 class CommitPathTest {
@@ -76,8 +77,9 @@ class CommitPathTest {
   }
 
   private static ClusterSpec createSpec(int memberCount) {
-    ClusterSpec spec = ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
-return spec.withParameters(spec.parameters().withLeaderRegion("central"));
+    ClusterSpec spec =
+        ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
+    return spec.withParameters(spec.parameters().withLeaderRegion("central"));
   }
 
   /** Starts a client at member 15, which is overseas. */

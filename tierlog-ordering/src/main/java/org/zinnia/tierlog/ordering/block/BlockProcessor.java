@@ -1,8 +1,8 @@
 package org.zinnia.tierlog.ordering.block;
 
-import org.zinnia.tierlog.consensus.ProposalTracer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.BlockStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -190,7 +190,7 @@ final class BlockProcessor {
         return fault;
       }
       entry.stage = BlockInbox.Stage.HEADER_VALID;
-clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
+      clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
     }
     long executedHeight = block.checkpoint().executedHeight();
     boolean repeatsState = executedHeight == parent.checkpoint().executedHeight();
@@ -201,7 +201,7 @@ clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
       return "a tip does not extend its lane's previous tip within the byte limit";
     }
     clock.getTracer().traceStep(ProposalTracer.Step.DATA_AVAILABLE, proposal);
-Hash stateDigest =
+    Hash stateDigest =
         repeatsState ? parent.checkpoint().stateDigest() : executedStates.getDigest(executedHeight);
     LogState log = chain.sequence(parent, block.cut());
     if (!parent.endsEpoch(epoch)

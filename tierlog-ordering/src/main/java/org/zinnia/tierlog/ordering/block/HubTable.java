@@ -22,7 +22,8 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  *
  * <p>The leader cannot tell a lying hub from a lying member, so it blames nobody. A member that had
  * to bypass its hub is served directly until the next reset. A hub that is silent, or that most of
- * its group bypasses, is dropped. A new hub can delay a block, so each takes longer to be appointed.
+ * its group bypasses, is dropped. A new hub can delay a block, so each takes longer to be
+ * appointed.
  */
 final class HubTable {
   static final int NO_HUB = -1;
@@ -87,8 +88,6 @@ final class HubTable {
         epoch.getValidators().getMembers().stream().filter(member -> member != leader).toList();
     return RegionGroups.splitMembers(epoch, others, (int) Math.ceil(Math.sqrt(others.size())));
   }
-
-  
 
   /** Updates the routes for a new proposal. */
   void onProposal() {

@@ -1,15 +1,12 @@
 package org.zinnia.tierlog.ordering.block;
 
-import java.util.Map;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
-import java.util.function.Predicate;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -21,15 +18,18 @@ import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
  * commit announcements down, votes and statuses up. In a large membership they pass through one hub
- * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Votes that commit
- * instructions also go to each {@link RegionCollector}.
+ * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Votes
+ * that commit instructions also go to each {@link RegionCollector}.
  */
 final class LeaderLink {
   private final StepClock clock;
@@ -76,7 +76,8 @@ final class LeaderLink {
       Epoch epoch,
       Engine engine,
       StatusTable statuses,
-      IntPredicate isLaneLeader, Predicate<VoteStatement> commitsInstructions) {
+      IntPredicate isLaneLeader,
+      Predicate<VoteStatement> commitsInstructions) {
     this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
@@ -165,7 +166,9 @@ final class LeaderLink {
   void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
     if (clock.getQueueDelayUs() < StepClock.BUSY_QUEUE_DELAY_US
         && !Parameters.isPackedInterval(epoch.getParameters().blockIntervalMs())
-        && votes.values().stream().map(EngineMessage.Vote::statement).anyMatch(commitsInstructions)) {
+        && votes.values().stream()
+            .map(EngineMessage.Vote::statement)
+            .anyMatch(commitsInstructions)) {
       outbox.multicast(
           collectorsByRegion.values(),
           new GroupReport(epoch.getValidators().getEngine(), votes, Map.of()));

@@ -1,25 +1,26 @@
 package org.zinnia.tierlog.ordering.block;
 
-import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import java.util.BitSet;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.consensus.EngineConfig;
-import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.consensus.StepClock;
 import java.util.TreeMap;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+
 /**
  * Forms tier 2's certificates in a region other than the leader's, from copies of the votes. The
  * region then commits when the leader does, and not one wide-area hop later.

@@ -1,11 +1,10 @@
 package org.zinnia.tierlog.ordering.block;
 
-import java.util.Map;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -465,7 +465,8 @@ public final class TopLayer extends TierHost {
         epoch,
         engine,
         statuses,
-        member -> lanes.get(epoch.getLane(member)).getLeader() == member, this::commitsInstructions);
+        member -> lanes.get(epoch.getLane(member)).getLeader() == member,
+        this::commitsInstructions);
   }
 
   private boolean commitsInstructions(VoteStatement vote) {
@@ -474,8 +475,6 @@ public final class TopLayer extends TierHost {
         && chain.holds(committed)
         && chain.getBlock(committed).checkpoint().logSize() > getCheckpoint().logSize();
   }
-
-  
 
   @Override
   public boolean isLeaderCensoring() {

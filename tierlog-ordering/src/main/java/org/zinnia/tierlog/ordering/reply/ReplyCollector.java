@@ -1,11 +1,10 @@
 package org.zinnia.tierlog.ordering.reply;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +114,7 @@ public final class ReplyCollector {
     if (reply.height() <= committedHeight) {
       countReply(sender, reply);
     } else if (askedMembers.contains(sender)) {
-      Deque<EarlyReply> replies =
-          earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+      Deque<EarlyReply> replies = earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
       // After a view change, a member's replies start again at a lower height.
       replies.removeIf(early -> early.reply().height() >= reply.height());
       replies.add(new EarlyReply(earlyReplyCount++, sender, reply));

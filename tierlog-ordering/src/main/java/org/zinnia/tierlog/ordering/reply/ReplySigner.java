@@ -1,21 +1,22 @@
 package org.zinnia.tierlog.ordering.reply;
 
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import java.util.Collection;
-import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
-import org.zinnia.tierlog.core.port.Keyring;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.protocol.log.Reply;
-import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.service.SyncQueue;
 import java.util.TreeMap;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.Reply;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
 /**
  * Signs replies for the entry replicas that have asked. A reply leaves with the vote that locks on
  * its block. A replica that has cast no such vote replies once the commit is on disk.
@@ -62,8 +63,8 @@ public final class ReplySigner {
   }
 
   /**
-   * Syncs a block that has had no reply. It then replies if the block certifies new instructions and
-   * is not only part of catching up.
+   * Syncs a block that has had no reply. It then replies if the block certifies new instructions
+   * and is not only part of catching up.
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
     Checkpoint checkpoint = block.getCheckpoint();
@@ -83,7 +84,9 @@ public final class ReplySigner {
     leaseExpiriesMs.put(sender, clock.getNowMs() + LEASE_MS);
     // The requester has also missed the replies for the blocks that are only locked.
     durableCheckpoints.tailMap(request.height()).values().stream()
-        .filter(checkpoint -> checkpoint.height() == request.height() || checkpoint.height() >= committedHeight)
+        .filter(
+            checkpoint ->
+                checkpoint.height() == request.height() || checkpoint.height() >= committedHeight)
         .forEach(checkpoint -> sendReply(List.of(sender), checkpoint));
   }
 

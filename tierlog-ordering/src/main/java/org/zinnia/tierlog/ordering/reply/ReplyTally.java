@@ -1,13 +1,13 @@
 package org.zinnia.tierlog.ordering.reply;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -29,6 +29,7 @@ final class ReplyTally {
   private final SequencedSet<Integer> repliers = new LinkedHashSet<>();
 
   private final Map<Integer, List<Reply>> repliesByLane = new HashMap<>();
+
   /** Their first reply may have been for a block that a view change has replaced. */
   private final Set<Integer> retriedMembers = new HashSet<>();
 
@@ -50,7 +51,7 @@ final class ReplyTally {
 
   /** Adds a reply, and returns the saved checkpoint if this one completes it. */
   @Nullable SavedCheckpoint addReply(Reply reply) {
-    if (!repliers.add(reply.member()) || savingLane >= 0 ) {
+    if (!repliers.add(reply.member()) || savingLane >= 0) {
       return null;
     }
     if (!reply.verify(epoch, message)) {

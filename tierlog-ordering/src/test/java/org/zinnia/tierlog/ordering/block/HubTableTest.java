@@ -26,7 +26,6 @@ class HubTableTest {
     hubs.onProposal();
     assertThat(hubs.listRoutes()).containsExactly(new HubTable.Route(HubTable.NO_HUB, members));
 
-    
     hubs.onBypass(members.getFirst());
     fixture.clock.setTime(4L * epoch.getTiming().blockTimeoutMs(), 0);
     hubs.onProposal();

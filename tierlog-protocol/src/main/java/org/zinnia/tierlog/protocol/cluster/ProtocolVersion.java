@@ -40,6 +40,7 @@ public final class ProtocolVersion {
 
   /** From this version on, a committee without the leader region prefers its largest region. */
   public static final int REGION_RANKS = 4;
+
   /** The first version in which a reply attests a lock, and so may precede the commit. */
   public static final int LOCK_REPLIES = 4;
 

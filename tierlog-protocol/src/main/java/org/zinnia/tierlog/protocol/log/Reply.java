@@ -1,20 +1,19 @@
 package org.zinnia.tierlog.protocol.log;
 
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
- * A replica's signed statement that its disk has all data of a checkpoint, and a lock on its block or
- * its commit. A lock can be abandoned, so a reply counts only beside the {@link OrderCertificate}.
- * Before {@link ProtocolVersion#LOCK_REPLIES}, a reply attests the commit.
+ * A replica's signed statement that its disk has all data of a checkpoint, and a lock on its block
+ * or its commit. A lock can be abandoned, so a reply counts only beside the {@link
+ * OrderCertificate}. Before {@link ProtocolVersion#LOCK_REPLIES}, a reply attests the commit.
  */
 public record Reply(int member, Bytes signature) implements Encodable {
   public static Reply decode(Decoder decoder) {

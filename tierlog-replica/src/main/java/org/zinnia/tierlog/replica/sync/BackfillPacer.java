@@ -2,8 +2,6 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.function.IntSupplier;
 import org.zinnia.tierlog.consensus.StepClock;
-import java.util.OptionalInt;
-import java.util.function.Supplier;
 import org.zinnia.tierlog.core.budget.TokenBucket;
 
 /**

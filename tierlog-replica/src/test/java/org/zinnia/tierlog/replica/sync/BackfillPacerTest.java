@@ -2,7 +2,6 @@ package org.zinnia.tierlog.replica.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 class BackfillPacerTest {

@@ -4,6 +4,8 @@ package org.zinnia.tierlog.server.monitoring;
 public interface DurationRecorder {
   void recordStage(Stage stage, long durationNs);
 
-  /** Records a round trip between the protocol threads of this replica and one in {@code region}. */
+  /**
+   * Records a round trip between the protocol threads of this replica and one in {@code region}.
+   */
   void recordRoundTrip(String region, long durationNs);
 }

@@ -31,7 +31,7 @@ public final class MonitoringServer implements AutoCloseable {
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MAX_TRANSFER_S);
     System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", MAX_TRANSFER_S);
     PrometheusRegistry registry = new PrometheusRegistry();
-histograms = new DurationHistograms(registry);
+    histograms = new DurationHistograms(registry);
     ReplicaMetrics.registerMetrics(registry, () -> replica, member, dataDirectory);
     try {
       server =
@@ -51,9 +51,9 @@ histograms = new DurationHistograms(registry);
   /** Sets the running replica, or null while there is none. */
   public void setReplica(@Nullable MonitoredReplica replica) {
     this.replica = replica;
-if (replica != null) {
-replica.recordDurations(histograms);
-}
+    if (replica != null) {
+      replica.recordDurations(histograms);
+    }
   }
 
   @Override

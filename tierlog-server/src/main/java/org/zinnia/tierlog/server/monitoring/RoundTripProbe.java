@@ -1,14 +1,15 @@
 package org.zinnia.tierlog.server.monitoring;
 
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 import java.util.List;
-import org.zinnia.tierlog.core.port.Network;
-import org.zinnia.tierlog.core.message.PeerMessage;
 import java.util.concurrent.TimeUnit;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
+import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
 /**
- * Times a clock query to a peer that has just sent a control message, so it opens no connection. The
- * protocol thread owns it.
+ * Times a clock query to a peer that has just sent a control message, so it opens no connection.
+ * The protocol thread owns it.
  */
 public final class RoundTripProbe {
   private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(200);

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.server.monitoring;
 
 import java.util.Locale;
+
 /** A part of the wait for a receipt that one replica times on its own clock. */
 public enum Stage {
   ENTRY_TO_BLOCK("From a bundle's submission to the arrival of its block"),

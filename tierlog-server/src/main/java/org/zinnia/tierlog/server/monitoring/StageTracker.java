@@ -1,16 +1,19 @@
 package org.zinnia.tierlog.server.monitoring;
 
-import org.zinnia.tierlog.protocol.log.BundleHeader;
-import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
 import java.util.LinkedHashMap;
-import java.util.function.LongSupplier;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.consensus.ProposalTracer;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
+import org.zinnia.tierlog.consensus.ProposalTracer;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
-/** Turns the steps of proposals and bundles into durations of stages. The protocol thread owns it. */
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+
+/**
+ * Turns the steps of proposals and bundles into durations of stages. The protocol thread owns it.
+ */
 public final class StageTracker implements ProposalTracer {
   /** Covers several seconds of steps, and of bundles. Older ones are forgotten. */
   private static final int MAX_ENTRY_COUNT = 4096;
@@ -55,16 +58,23 @@ public final class StageTracker implements ProposalTracer {
     boolean isBlock = engine.isTopLayer();
     switch (step) {
       case PROPOSED ->
-          recordSince(Step.BUILD_STARTED, key, isBlock ? Stage.BLOCK_BUILD : Stage.LANE_BUILD, nowNs);
+          recordSince(
+              Step.BUILD_STARTED, key, isBlock ? Stage.BLOCK_BUILD : Stage.LANE_BUILD, nowNs);
       case CERTIFIED -> {
         recordSince(
-            Step.PROPOSED, key, isBlock ? Stage.BLOCK_FIRST_ROUND : Stage.LANE_FIRST_ROUND, eventStartNs);
+            Step.PROPOSED,
+            key,
+            isBlock ? Stage.BLOCK_FIRST_ROUND : Stage.LANE_FIRST_ROUND,
+            eventStartNs);
         recorder.recordStage(
             isBlock ? Stage.BLOCK_AGGREGATION : Stage.LANE_AGGREGATION, nowNs - eventStartNs);
       }
       case COMMIT_CERTIFIED -> {
         recordSince(
-            Step.CERTIFIED, key, isBlock ? Stage.BLOCK_SECOND_ROUND : Stage.LANE_SECOND_ROUND, nowNs);
+            Step.CERTIFIED,
+            key,
+            isBlock ? Stage.BLOCK_SECOND_ROUND : Stage.LANE_SECOND_ROUND,
+            nowNs);
         // Several certificates can commit one proposal.
         stepTimesNs.remove(new StepKey(Step.CERTIFIED, engine, height));
       }
@@ -79,7 +89,10 @@ public final class StageTracker implements ProposalTracer {
       }
       case VOTE_SENT ->
           recordSince(
-              Step.VOTE_SIGNED, key, isBlock ? Stage.BLOCK_VOTER_SYNC : Stage.LANE_VOTER_SYNC, nowNs);
+              Step.VOTE_SIGNED,
+              key,
+              isBlock ? Stage.BLOCK_VOTER_SYNC : Stage.LANE_VOTER_SYNC,
+              nowNs);
       case BUILD_STARTED, ACCEPTED -> {}
     }
   }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.server.monitoring;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,9 +10,9 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -75,7 +74,9 @@ class MonitoringServerTest {
           ReplicaServer _ = startReplica(cluster, (leader + 2) % TestCluster.MEMBER_COUNT)) {
         Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
         for (String series :
-            List.of("stage_seconds_count\\{stage=\"block_voter_sync\"", "round_trip_seconds_count\\{.*")) {
+            List.of(
+                "stage_seconds_count\\{stage=\"block_voter_sync\"",
+                "round_trip_seconds_count\\{.*")) {
           Pattern observed = Pattern.compile(series + "} [1-9]");
           Conditions.waitUntil(series, () -> observed.matcher(fetchPage("/metrics")).find());
         }
@@ -155,7 +156,11 @@ class MonitoringServerTest {
   }
 
   private static Set<String> findMetricNames(String text) {
-    return METRIC_NAME.matcher(text).results().map(name -> name.group().replaceFirst("_seconds_(bucket|count|sum)$", "_seconds")).collect(Collectors.toSet());
+    return METRIC_NAME
+        .matcher(text)
+        .results()
+        .map(name -> name.group().replaceFirst("_seconds_(bucket|count|sum)$", "_seconds"))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the status code, a space and the body. */

@@ -1,12 +1,13 @@
 package org.zinnia.tierlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.ProposalTracer.Step;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 
 class StageTrackerTest implements DurationRecorder {
   private static final EngineId TOP_LAYER = new EngineId(0, EngineId.TOP_LAYER);

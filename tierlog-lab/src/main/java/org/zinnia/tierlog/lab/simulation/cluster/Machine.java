@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
-import org.zinnia.tierlog.consensus.StepClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FencedProcessException;

@@ -268,8 +268,6 @@ final class ReplicaProcess implements ReplicaListener {
         : OptionalInt.of(machine.getProcessor().measureLoadPercent());
   }
 
-  
-
   @Override
   public void onMisbehavior(int member, String cause) {
     if (cluster.getMachines().get(member).isHonest()) {

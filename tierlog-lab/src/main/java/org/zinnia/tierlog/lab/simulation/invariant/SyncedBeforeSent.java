@@ -61,7 +61,8 @@ public final class SyncedBeforeSent implements Invariant {
       unsyncedProposals.put(proposal.getRef(), proposal);
       if (proposal.getEngine().isTopLayer()
           && proposal.getBlock().cut().stream()
-              .filter(tip -> tip.certificate() != null).anyMatch(tip -> unsyncedProposals.containsKey(tip.batch()))) {
+              .filter(tip -> tip.certificate() != null)
+              .anyMatch(tip -> unsyncedProposals.containsKey(tip.batch()))) {
         incompleteBlocks.add(proposal.getRef());
       }
     }
@@ -88,9 +89,9 @@ public final class SyncedBeforeSent implements Invariant {
 
     void markSynced() {
       unsyncedProposals.clear();
-incompleteBlocks.clear();
-recordLocks(syncedStates.values());
-markSafetySynced();
+      incompleteBlocks.clear();
+      recordLocks(syncedStates.values());
+      markSafetySynced();
       syncedHeight = store.getCommittedHeight();
       hasSyncedTipLag = store.getSalvage().getTipLag() > 0;
     }
@@ -180,7 +181,8 @@ markSafetySynced();
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
     if (message instanceof PeerMessage.ReplyDelivery reply
-        && reply.height() > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
+        && reply.height()
+            > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
       throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
     }
   }
