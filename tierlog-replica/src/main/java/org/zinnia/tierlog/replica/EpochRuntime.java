@@ -63,7 +63,7 @@ final class EpochRuntime {
         IntStream.range(0, epoch.getLaneCount())
             .mapToObj(lane -> new Lane(services.clock(), start, lane))
             .toList();
-    this.topLayer = new TopLayer(services, store, start, lanes, flow, counters, executedStates);
+    this.topLayer = new TopLayer(services, store, start, lanes, counters, executedStates);
     this.exemption =
         new RelayExemption(
             epoch.getValidators().getSize(),

@@ -77,9 +77,8 @@ class CommitPathTest {
   }
 
   private static ClusterSpec createSpec(int memberCount) {
-    ClusterSpec spec =
-        ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork());
-    return spec.withParameters(spec.parameters().withLeaderRegion("central"));
+    return ClusterSpec.create(memberCount, 1 + memberCount / 35, Fixtures.readContinentalNetwork())
+        .withLeaderRegion();
   }
 
   /** Starts a client at member 15, which is overseas. */

@@ -20,7 +20,6 @@ import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
 import org.zinnia.tierlog.ordering.TierHost;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.protocol.agreement.Payload;
@@ -47,7 +46,7 @@ public final class TopLayer extends TierHost {
   private final TierServices services;
   private final Epoch epoch;
   private final List<Lane> lanes;
-  private final FlowControl flow;
+
   private final ExecutedStates executedStates;
   private final BlockChain chain;
   private final BlockInbox inbox;
@@ -80,7 +79,6 @@ public final class TopLayer extends TierHost {
       BlockStore store,
       EpochStart start,
       List<Lane> lanes,
-      FlowControl flow,
       StreamCounters counters,
       ExecutedStates executedStates) {
     super(services, start.epoch().getValidators().getEngine());
@@ -133,7 +131,7 @@ public final class TopLayer extends TierHost {
     this.monitor = new InclusionMonitor(services.clock(), services.outbox(), epoch, lanes, chain);
     this.certificationMonitor = new CertificationMonitor(services.clock(), epoch);
     this.lanes = lanes;
-    this.flow = flow;
+
     EngineConfig config =
         new EngineConfig(
             epoch.getValidators(),
