@@ -12,24 +12,31 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
-/** One client's authenticated connections: at most one to each replica, opened on first use. */
+/**
+ * One client's authenticated connections, opened on first use. Followers have their own one to each
+ * replica, so that no receipt waits behind their pages.
+ */
 final class ReplicaConnections {
   private static final int IDLE_TIMEOUT_S = 60;
+
+  private record ChannelKey(int replica, boolean isForFollowers) {}
 
   private final ClientContext context;
   private final Credentials credentials;
   private final ConnectionHook hook;
   private final EventLoop loop;
-  private final Map<Integer, ManagedChannel> channels = new HashMap<>();
+  private final Map<ChannelKey, ManagedChannel> channels = new HashMap<>();
   private final Map<Integer, ClientToken> tokens = new HashMap<>();
   private boolean isClosed;
 
@@ -94,12 +101,14 @@ final class ReplicaConnections {
    * continue.
    */
   void onFailure(int replica, ReplicaFailure failure) {
-    ManagedChannel channel = channels.get(replica);
-    if (channel != null
-        && (failure.kind() == ReplicaFailure.Kind.STALLED
-            || channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE)) {
-      channels.remove(replica);
-      channel.shutdown();
+    for (ChannelKey key : List.of(new ChannelKey(replica, false), new ChannelKey(replica, true))) {
+      ManagedChannel channel = channels.get(key);
+      if (channel != null
+          && (failure.kind() == ReplicaFailure.Kind.STALLED
+              || channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE)) {
+        channels.remove(key);
+        channel.shutdown();
+      }
     }
   }
 
@@ -131,7 +140,7 @@ final class ReplicaConnections {
     Member member = configuration.getMember(replica);
     ManagedChannel channel =
         channels.computeIfAbsent(
-            replica,
+            new ChannelKey(replica, method.equals(LogGrpc.getFollowMethod())),
             _ -> member.clientAddress().hasUriHost() ? openChannel(replica, member) : null);
     return channel == null
         ? new UnreachableCall<>(

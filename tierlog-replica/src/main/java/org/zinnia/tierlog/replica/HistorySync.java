@@ -101,7 +101,7 @@ final class HistorySync {
 
   void poll(EpochRuntime runtime, boolean isLeaseValid) {
     TopLayer topLayer = runtime.getTopLayer();
-    history.setBusy(runtime.isLeading() || runtime.getFlowControl().isOverloaded());
+
     history.poll();
     if (!topLayer.isVoter() && topLayer.isCatchingUp()) {
       // No leader tells a learner how far the log is ahead.

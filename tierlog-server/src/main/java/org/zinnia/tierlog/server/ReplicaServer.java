@@ -130,7 +130,10 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       // Clients have their own pool, so that they cannot delay a peer that catches up.
       WorkerPool clientReads =
           addResource(new WorkerPool("client-read", readThreadCount, MAX_QUEUED_CLIENT_READS));
-      service = addResource(new LogService(epochs, self, protocol, store, store, clientReads));
+      service =
+          addResource(
+              new LogService(
+                  epochs, self, protocol, store, store, clientReads, transport.getEgress()));
       workers =
           addResource(
               new ReplicaWorkers(
@@ -141,6 +144,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   lifecycle,
                   hooks,
                   transport::chargeMisbehavior,
+                  transport.getEgress(),
                   readThreadCount));
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(
@@ -265,6 +269,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public long getQueuedBytes() {
     return transport.getQueuedBytes();
+  }
+
+  @Override
+  public double getUploadCapacityBytesPerS() {
+    return transport.getEgress().getCapacityBytesPerS();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.api.LogService;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.server.monitoring.Stage;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.CpuMeter;
@@ -32,6 +34,9 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
   private final CpuMeter cpuMeter = new CpuMeter(CPU_STATISTICS_FILE);
   private final WorkerPool readPool;
+  private final WorkerPool backgroundReadPool =
+      new WorkerPool("background-read", 1, MAX_QUEUED_PEER_READS);
+  private final EgressScheduler egress;
   private final Lifecycle lifecycle;
   private final LogService service;
   private final ServerHooks hooks;
@@ -50,7 +55,9 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
       Lifecycle lifecycle,
       ServerHooks hooks,
       IntConsumer misbehaviorPenalty,
+      EgressScheduler egress,
       int readThreadCount) {
+    this.egress = egress;
     this.readPool = new WorkerPool("peer-read", readThreadCount, MAX_QUEUED_PEER_READS);
     this.lifecycle = lifecycle;
     this.service = service;
@@ -133,6 +140,20 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
+  public boolean submitBackgroundRead(int peer, LongSupplier task) {
+    var _ =
+        egress
+            .requestTurn(peer)
+            .thenAcceptAsync(
+                turn ->
+                    lifecycle
+                        .guardTask("a read for a peer", () -> turn.finishTransfer(task.getAsLong()))
+                        .run(),
+                backgroundReadPool);
+    return true;
+  }
+
+  @Override
   public void onCommitted(CommittedBlock block) {
     hooks.onCommitted(block);
     timers.updateTracker(tracker -> tracker.onCommitted(block));
@@ -161,6 +182,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   @Override
   public void close() {
     readPool.close();
+    backgroundReadPool.close();
     executionThread.close();
     syncThread.close();
     safetySyncThread.close();

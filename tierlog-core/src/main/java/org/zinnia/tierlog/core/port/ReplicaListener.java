@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
@@ -28,6 +29,17 @@ public interface ReplicaListener {
    * Returns false if the shell's queue is full and the task is dropped.
    */
   boolean submitRead(Runnable task);
+
+  /**
+   * Like {@link #submitRead}, for an answer to {@code peer} that no vote waits for. The task runs
+   * once live traffic leaves room on the upload, and returns how many bytes it has sent.
+   */
+  default boolean submitBackgroundRead(int peer, LongSupplier task) {
+    return submitRead(
+        () -> {
+          var _ = task.getAsLong();
+        });
+  }
 
   /**
    * Reports a block that {@link LogStore} now returns. Heights are consecutive, except for those

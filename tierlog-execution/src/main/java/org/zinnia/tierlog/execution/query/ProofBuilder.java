@@ -92,11 +92,16 @@ public final class ProofBuilder {
    * #RANGE_BYTES}.
    */
   public Range readRange(long firstIndex, long endIndex, Checkpoint checkpoint) {
+    return readRange(firstIndex, endIndex, checkpoint, RANGE_BYTES);
+  }
+
+  /** Adds no further run once the range holds {@code maxBytes}. */
+  public Range readRange(long firstIndex, long endIndex, Checkpoint checkpoint, int maxBytes) {
     long limitIndex = Math.min(endIndex, checkpoint.logSize());
     List<BlockSlice> slices = new ArrayList<>();
     long index = firstIndex;
     int byteCount = 0;
-    while (index < limitIndex && byteCount < RANGE_BYTES) {
+    while (index < limitIndex && byteCount < maxBytes) {
       long sliceIndex = index;
       try {
         ProvableBlock block = blocks.getBlock(findHeight(index));
@@ -107,7 +112,7 @@ public final class ProofBuilder {
           StoredRun run = block.getBlock().runs().get(endRun++);
           byteCount += run.length() + Integer.BYTES;
           index = run.run().getEndIndex();
-        } while (endRun < block.getRunCount() && index < limitIndex && byteCount < RANGE_BYTES);
+        } while (endRun < block.getRunCount() && index < limitIndex && byteCount < maxBytes);
         slices.add(readSlice(block, firstRun, endRun, checkpoint));
       } catch (HistoryUnavailableException e) {
         if (slices.isEmpty()) {

@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
-import java.util.function.Predicate;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -31,7 +30,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * Answers peers from the store. It runs on the protocol thread and only queues read tasks.
  *
  * <p>A pull of recent batches or blocks holds up a vote, so it has a queue and a budget of its own.
- * Old history and snapshots take at most one read thread at a time.
+ * Old history and snapshots take at most one read thread at a time, and only the part of the upload
+ * that live traffic leaves.
  */
 public final class HistoryServer {
   /** A requester that is at most this far behind is voting, or about to. */
@@ -54,7 +54,7 @@ public final class HistoryServer {
   private final SnapshotSource snapshots;
   private final ReadQueue recentReads;
   private final ReadQueue bulkReads;
-  private final ServingRate bulkRate;
+  private final LogRateMeter logRate;
   private final StepClock clock;
 
   public HistoryServer(
@@ -75,24 +75,28 @@ public final class HistoryServer {
     this.prefixReader = new IntactPrefixReader(store, network, reader);
     this.sweepReader = new SweepReader(store, network);
     this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
-    Predicate<Runnable> readThreads = listener::submitRead;
+
     int timeoutMs = 2 * parameters.blockTimeoutMs();
     this.clock = clock;
-    this.bulkRate = new ServingRate(options.totalBytesPerSecond(), clock.getNowMs());
+    this.logRate = new LogRateMeter(clock.getNowMs());
     this.recentReads =
         new ReadQueue(
             clock,
-            readThreads,
+            (_, task) ->
+                listener.submitRead(
+                    () -> {
+                      var _ = task.getAsLong();
+                    }),
             options.peerBytesPerSecond(),
-            options::totalBytesPerSecond,
+            options.totalBytesPerSecond(),
             MAX_RUNNING_RECENT_READS,
             timeoutMs);
     this.bulkReads =
         new ReadQueue(
             clock,
-            readThreads,
+            listener::submitBackgroundRead,
             options.peerBytesPerSecond(),
-            bulkRate::getBytesPerSecond,
+            options.totalBytesPerSecond(),
             1,
             timeoutMs);
   }
@@ -214,16 +218,11 @@ public final class HistoryServer {
   }
 
   public void onCommitted(CommittedBlock block) {
-    bulkRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
-  }
-
-  /** Reports whether this replica leads either tier, or is overloaded. */
-  public void setBusy(boolean isBusy) {
-    bulkRate.setBusy(isBusy);
+    logRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
   }
 
   public long getLogBytesPerSecond() {
-    return bulkRate.getLogBytesPerSecond();
+    return logRate.getBytesPerSecond();
   }
 
   public void poll() {

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.TokenBucket;
@@ -35,6 +34,13 @@ final class ReadQueue {
 
   private static final int BURST_MS = 100;
 
+  /** Runs tasks off the protocol thread. */
+  @FunctionalInterface
+  interface ReadThreads {
+    /** Returns false if it drops the task. */
+    boolean submitRead(int peer, LongSupplier task);
+  }
+
   private static final class Read {
     final int peer;
     final long expiryMs;
@@ -44,6 +50,10 @@ final class ReadQueue {
     /** The bytes that the task read, or negative until it has finished. */
     volatile long byteCount = -1;
 
+    volatile boolean hasStarted;
+    volatile boolean isExpired;
+    long submittedMs;
+
     Read(int peer, long expiryMs, LongSupplier task, @Nullable Runnable refusal) {
       this.peer = peer;
       this.expiryMs = expiryMs;
@@ -51,22 +61,24 @@ final class ReadQueue {
       this.refusal = refusal;
     }
 
-    void runTask() {
+    long runTask() {
+      hasStarted = true;
       try {
-        byteCount = task.getAsLong();
+        byteCount = isExpired ? 0 : task.getAsLong();
       } catch (HistoryUnavailableException _) {
         // The answer stops at a damaged batch, and the peer asks elsewhere.
         byteCount = Limits.MAX_BATCH_BYTES;
       }
+      return byteCount;
     }
   }
 
   private final StepClock clock;
-  private final Predicate<Runnable> readThreads;
+  private final ReadThreads readThreads;
   private final int peerBytesPerSecond;
   private final int maxRunningCount;
   private final int timeoutMs;
-  private final LongSupplier totalBytesPerSecond;
+  private final long totalBytesPerSecond;
   private final TokenBucket totalBudget = new TokenBucket(BURST_MS);
 
   /** By peer: when its first read since the last that ran was refused. */
@@ -79,12 +91,11 @@ final class ReadQueue {
 
   private final List<Read> running = new ArrayList<>();
 
-  /** Creates a queue whose tasks go to {@code readThreads}, which returns false if it drops one. */
   ReadQueue(
       StepClock clock,
-      Predicate<Runnable> readThreads,
+      ReadThreads readThreads,
       int peerBytesPerSecond,
-      LongSupplier totalBytesPerSecond,
+      long totalBytesPerSecond,
       int maxRunningCount,
       int timeoutMs) {
     this.clock = clock;
@@ -100,7 +111,10 @@ final class ReadQueue {
     addRead(peer, task, null);
   }
 
-  /** Runs {@code refusal} instead of a task that would have to wait for the shared budget. */
+  /**
+   * Runs {@code refusal} instead of a task that would have to wait for the shared budget or the
+   * upload.
+   */
   void addRead(int peer, LongSupplier task, @Nullable Runnable refusal) {
     Deque<Read> queue = queuesByPeer.computeIfAbsent(peer, _ -> new ArrayDeque<>());
     queue.add(new Read(peer, clock.getNowMs() + timeoutMs, task, refusal));
@@ -111,7 +125,12 @@ final class ReadQueue {
 
   void poll() {
     running.removeIf(this::chargeIfFinished);
-    if (!totalBudget.hasCredit(clock.getNowMs())) {
+    boolean isUploadBusy = false;
+    for (Read read : running) {
+      read.isExpired = read.expiryMs <= clock.getNowMs();
+      isUploadBusy |= !read.hasStarted && clock.getNowMs() - read.submittedMs >= BURST_MS;
+    }
+    if (isUploadBusy || !totalBudget.hasCredit(clock.getNowMs())) {
       queuesByPeer.values().removeIf(queue -> queue.removeIf(this::tryRefuse) && queue.isEmpty());
     }
     while (!queuesByPeer.isEmpty() && clock.isDue(totalBudget.getAvailableAtMs())) {
@@ -123,7 +142,8 @@ final class ReadQueue {
       if (read == null) {
         return;
       }
-      if (read.expiryMs > clock.getNowMs() && readThreads.test(read::runTask)) {
+      if (read.expiryMs > clock.getNowMs() && readThreads.submitRead(read.peer, read::runTask)) {
+        read.submittedMs = clock.getNowMs();
         running.add(read);
         refusedSinceMs.remove(read.peer);
         chargeBytes(read.peer, REQUEST_COST_BYTES);
@@ -169,9 +189,7 @@ final class ReadQueue {
 
   private void chargeBytes(int peer, long byteCount) {
     totalBudget.chargeCost(
-        byteCount,
-        Math.ceilDiv(totalBytesPerSecond.getAsLong() * BURST_MS, 1000),
-        clock.getNowMs());
+        byteCount, Math.ceilDiv(totalBytesPerSecond * BURST_MS, 1000), clock.getNowMs());
     getBudget(peer).chargeCost(byteCount, peerBytesPerSecond, clock.getNowMs());
   }
 

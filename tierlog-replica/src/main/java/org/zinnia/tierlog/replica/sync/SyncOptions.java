@@ -12,8 +12,7 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  * @param backfillBytesPerSecond the base rate of the {@link BackfillPacer}
  * @param peerBytesPerSecond the limit on the old history that this replica serves to one peer, and
  *     separately on the recent batches and blocks
- * @param totalBytesPerSecond those two limits for all peers together; {@link ServingRate} lowers
- *     the first
+ * @param totalBytesPerSecond those two limits for all peers together
  */
 public record SyncOptions(
     int snapshotLagBlocks,

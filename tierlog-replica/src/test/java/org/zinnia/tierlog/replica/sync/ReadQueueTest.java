@@ -19,7 +19,17 @@ class ReadQueueTest {
   private final StepClock clock = new StepClock(0, 0);
   private final Deque<Runnable> readThreads = new ArrayDeque<>();
   private final ReadQueue queue =
-      new ReadQueue(clock, readThreads::add, 10 * MIB, () -> 30 * MIB, 1, 1000);
+      new ReadQueue(
+          clock,
+          (_, task) ->
+              readThreads.add(
+                  () -> {
+                    var _ = task.getAsLong();
+                  }),
+          10 * MIB,
+          30 * MIB,
+          1,
+          1000);
   private final Map<Integer, Integer> answerCounts = new HashMap<>();
 
   @Test

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.api;
 
+import com.google.protobuf.MessageLite;
 import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -247,11 +248,14 @@ final class LogEndpoints implements LogGrpc.AsyncService {
     response.onCompleted();
   }
 
-  private <Q, R> void startUnaryRead(UnaryRead<Q, R> read, Q request, StreamObserver<R> response) {
+  private <Q, R extends MessageLite> void startUnaryRead(
+      UnaryRead<Q, R> read, Q request, StreamObserver<R> response) {
     startRead(
         (ServerCallStreamObserver<R>) response,
         scope -> {
-          response.onNext(read.answerRequest(request, scope));
+          R answer = read.answerRequest(request, scope);
+          response.onNext(answer);
+          scope.finishTurn(answer.getSerializedSize());
           response.onCompleted();
         });
   }

@@ -29,6 +29,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
 
@@ -86,8 +87,9 @@ public final class LogService implements BindableService, AutoCloseable {
       ReplicaHandle replica,
       LogStore log,
       ExecutionStore executionStore,
-      Executor readExecutor) {
-    this(epochs, member, replica, log, executionStore, readExecutor, ApiLimits.DEFAULT);
+      Executor readExecutor,
+      EgressScheduler egress) {
+    this(epochs, member, replica, log, executionStore, readExecutor, egress, ApiLimits.DEFAULT);
   }
 
   LogService(
@@ -97,12 +99,13 @@ public final class LogService implements BindableService, AutoCloseable {
       LogStore log,
       ExecutionStore executionStore,
       Executor readExecutor,
+      EgressScheduler egress,
       ApiLimits limits) {
     this.replica = replica;
     committedHeight = log.getCommittedHeight();
     blocks = new BlockCache(log);
     tracker = new ReceiptTracker(log, blocks, committedHeight);
-    reads = new ReadScheduler(replica, readExecutor, limits.maxWaitMs());
+    reads = new ReadScheduler(replica, readExecutor, egress, limits.maxWaitMs());
     ProofBuilder proofs = new ProofBuilder(log, executionStore, blocks);
     SubmitHandler submitHandler =
         new SubmitHandler(
@@ -127,6 +130,7 @@ public final class LogService implements BindableService, AutoCloseable {
                     handlers,
                     new HorizonReads(executionStore.getRetention()),
                     reads)),
+            new EgressInterceptor(egress),
             new AccessInterceptor(epochs, member, this::isServing, limits));
     var _ =
         submitThread.scheduleWithFixedDelay(

@@ -189,6 +189,7 @@ final class ReadHandlers {
         firstIndex + checkField("max_count", request.getMaxCount(), 1, Integer.MAX_VALUE);
     OrderCertificate order =
         scope.awaitCertificate(0, checkCounter("min_index", request.getMinIndex()));
+    scope.awaitTurn();
     return scope
         .readStore(
             () -> encodeRange(order, proofs.readRange(firstIndex, endIndex, order.checkpoint())))
@@ -217,6 +218,8 @@ final class ReadHandlers {
         readySignals.acquire();
       }
       scope.restartDeadline();
+      scope.awaitCertificate(minHeight, minIndex);
+      int pageBytes = scope.awaitTurn();
       OrderCertificate order = scope.awaitCertificate(minHeight, minIndex);
       if (!isAuthorized.getAsBoolean()) {
         throw Status.UNAUTHENTICATED
@@ -227,8 +230,11 @@ final class ReadHandlers {
       long firstIndex = nextIndex;
       EncodedRange range =
           scope.readStore(
-              () -> encodeRange(order, proofs.readRange(firstIndex, Long.MAX_VALUE, checkpoint)));
+              () ->
+                  encodeRange(
+                      order, proofs.readRange(firstIndex, Long.MAX_VALUE, checkpoint, pageBytes)));
       responses.onNext(range.response());
+      scope.finishTurn(range.response().getSerializedSize());
       nextIndex = range.nextIndex();
       minHeight = nextIndex < checkpoint.logSize() ? checkpoint.height() : checkpoint.height() + 1;
     }
@@ -350,6 +356,7 @@ final class ReadHandlers {
     long firstHeight = checkField("first_height", request.getFirstHeight(), 1, Limits.MAX_COUNTER);
     checkCounter("skipped_batch_count", request.getSkippedBatchCount());
     long lastHeight = scope.awaitCertificate(0, 0).checkpoint().height();
+    scope.awaitTurn();
     return scope.readStore(
         () -> pages.readPage(firstHeight, request.getSkippedBatchCount(), lastHeight));
   }

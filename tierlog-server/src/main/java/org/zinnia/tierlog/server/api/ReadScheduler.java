@@ -13,11 +13,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 
 /**
  * Runs each read on its own virtual thread, which waits for the replica's progress and for the
@@ -38,12 +40,15 @@ final class ReadScheduler implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("api-read").factory());
   private final ReplicaHandle replica;
   private final Executor readExecutor;
+  private final EgressScheduler egress;
   private final long maxWaitMs;
   private volatile long lastCertificateNs = System.nanoTime();
 
-  ReadScheduler(ReplicaHandle replica, Executor readExecutor, long maxWaitMs) {
+  ReadScheduler(
+      ReplicaHandle replica, Executor readExecutor, EgressScheduler egress, long maxWaitMs) {
     this.replica = replica;
     this.readExecutor = readExecutor;
+    this.egress = egress;
     this.maxWaitMs = maxWaitMs;
   }
 
@@ -77,8 +82,9 @@ final class ReadScheduler implements AutoCloseable {
     try {
       return threads.submit(
           () -> {
+            Scope scope = new Scope(caller);
             try {
-              task.runTask(new Scope(caller));
+              task.runTask(scope);
             } catch (StatusException e) {
               failureListener.accept(e.getStatus());
             } catch (InterruptedException _) {
@@ -86,6 +92,8 @@ final class ReadScheduler implements AutoCloseable {
               failureListener.accept(stopping);
             } catch (RuntimeException | Error e) {
               failureListener.accept(Status.INTERNAL.withDescription(e.toString()));
+            } finally {
+              scope.finishTurn(0);
             }
           });
     } catch (RejectedExecutionException _) {
@@ -103,6 +111,7 @@ final class ReadScheduler implements AutoCloseable {
   final class Scope {
     private final MemberQuota caller;
     private long deadlineNs;
+    private @Nullable CompletableFuture<EgressScheduler.Turn> turn;
 
     private Scope(MemberQuota caller) {
       this.caller = caller;
@@ -119,6 +128,24 @@ final class ReadScheduler implements AutoCloseable {
 
     void restartDeadline() {
       deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(maxWaitMs);
+    }
+
+    /** Waits until the upload has room for a part of the log, and returns its size in bytes. */
+    int awaitTurn() throws InterruptedException {
+      turn = egress.requestTurn(caller.member());
+      try {
+        return turn.get().getPageBytes();
+      } catch (ExecutionException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+
+    /** Ends the turn, if the task has requested one, after a response of {@code byteCount}. */
+    void finishTurn(int byteCount) {
+      if (turn != null && !turn.cancel(false)) {
+        turn.join().finishTransfer(byteCount);
+      }
+      turn = null;
     }
 
     /** Returns the latest order certificate, once it has reached a height and a log size. */

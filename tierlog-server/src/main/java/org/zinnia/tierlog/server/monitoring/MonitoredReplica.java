@@ -29,6 +29,9 @@ public interface MonitoredReplica {
   /** Returns the bytes of all messages that wait to be sent to peers. */
   long getQueuedBytes();
 
+  /** Returns the estimate by which background transfers are paced. */
+  double getUploadCapacityBytesPerS();
+
   /** Returns how many messages and connections were rejected as ones no correct replica sends. */
   long getMisbehaviorCount();
 

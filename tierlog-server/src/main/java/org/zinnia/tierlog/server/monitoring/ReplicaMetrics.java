@@ -211,6 +211,10 @@ final class ReplicaMetrics {
         "Bytes that wait to be sent to peers.",
         (source, sink) -> sink.addSample((double) source.getQueuedBytes()));
     addReplicaMetric(
+        "upload_capacity_bytes_per_second",
+        "The estimated upload capacity, by which reads and backfill are paced.",
+        (source, sink) -> sink.addSample(source.getUploadCapacityBytesPerS()));
+    addReplicaMetric(
         "peer_misbehavior_total",
         "Rejected messages and connections that no correct replica sends.",
         (source, sink) -> sink.addSample((double) source.getMisbehaviorCount()));

@@ -25,7 +25,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
    */
   private static final int MAX_CHUNK_BYTES = 128 << 10;
 
-  /** Empty frames bypass the peer's budget. A correct peer sends at most one in a tick. */
+  /** Empty frames and probes bypass the peer's budget. A correct peer sends a few in a tick. */
   private static final int MAX_ACKS_PER_TICK = 1024;
 
   private enum State {
@@ -222,14 +222,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
       confirm();
     } else if (frame.isEmpty()) {
       liveness.onAckReceived();
-      if (++acksSinceTick > MAX_ACKS_PER_TICK) {
-        throw new DecodeException("more than " + MAX_ACKS_PER_TICK + " empty frames in one tick");
-      }
+      countAck();
+    } else if (DelayProbe.isProbeFrame(frame)) {
+      liveness.onDataReceived();
+      countAck();
+      link.onProbeFrame(frame);
     } else {
       liveness.onDataReceived();
       if (!padding.acceptFrame(frame)) {
         link.onFrame(frame);
       }
+    }
+  }
+
+  private void countAck() {
+    if (++acksSinceTick > MAX_ACKS_PER_TICK) {
+      throw new DecodeException(
+          "more than " + MAX_ACKS_PER_TICK + " probes and empty frames in one tick");
     }
   }
 
@@ -244,7 +253,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     writeFrame(Hello.encode(context.clusterId(), link.getTrafficClass()));
   }
 
-  private void writeFrame(Bytes content) {
+  /** The bytes written so far must end with a whole frame. */
+  void writeFrame(Bytes content) {
     ByteBuf buffer = channel.alloc().directBuffer(Frame.PREFIX_BYTES + content.getLength());
     writeBuffer(buffer.writeInt(content.getLength()).writeBytes(content.asByteBuffer()));
   }

@@ -18,14 +18,18 @@ record Frame(Class<?> type, List<Bytes> parts, int length) {
   static final int PREFIX_BYTES = Integer.BYTES;
 
   static Frame encodeMessage(PeerMessage message) {
-    List<Bytes> parts = new ArrayList<>(PeerMessageCodec.encodeParts(message));
+    return create(TrafficCounters.getType(message), PeerMessageCodec.encodeParts(message));
+  }
+
+  static Frame create(Class<?> type, List<Bytes> content) {
+    List<Bytes> parts = new ArrayList<>(content);
     int messageBytes = 0;
     for (Bytes part : parts) {
       messageBytes += part.getLength();
     }
 
     parts.addFirst(new Encoder(PREFIX_BYTES).writeInt(messageBytes).toBytes());
-    return new Frame(TrafficCounters.getType(message), parts, PREFIX_BYTES + messageBytes);
+    return new Frame(type, parts, PREFIX_BYTES + messageBytes);
   }
 
   /**

@@ -40,6 +40,7 @@ final class PeerLink {
   private final int peer;
   private final Supplier<Address> currentAddress;
   private final TrafficClass trafficClass;
+  private final DelayProbe probe;
 
   private @Nullable Connection dialed;
   private @Nullable Connection accepted;
@@ -69,6 +70,7 @@ final class PeerLink {
     this.peer = peer;
     this.currentAddress = currentAddress;
     this.trafficClass = trafficClass;
+    this.probe = new DelayProbe(context.egress(), queues, peer);
   }
 
   int getPeer() {
@@ -89,6 +91,10 @@ final class PeerLink {
       sending.close(new IOException("its send queue was the longest when memory ran short"));
     }
     if (sending != null) {
+      probe.sendIfDue(sending);
+    }
+    // A failed write of the probe closes the connection.
+    if (sending != null) {
       sending.writeChunk(queues);
     } else if (queues.hasFrames(peer)) {
       openConnection();
@@ -107,6 +113,11 @@ final class PeerLink {
       inbox = new Inbox(context.inbound(), this);
     }
     inbox.addFrame(frame);
+  }
+
+  void onProbeFrame(Bytes frame) {
+    probe.onFrame(frame);
+    onWritable();
   }
 
   boolean isInboxFull() {
@@ -168,6 +179,7 @@ final class PeerLink {
   }
 
   void onConfirmed() {
+    probe.resetState();
     hasExpiredFrames = false;
     redialDelayMs = MIN_REDIAL_DELAY_MS;
   }

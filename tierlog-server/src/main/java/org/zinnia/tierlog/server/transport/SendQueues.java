@@ -134,6 +134,11 @@ final class SendQueues {
     return queue.entries.size() < previousCount;
   }
 
+  synchronized long getQueuedBytes(int peer) {
+    PeerQueue queue = queues.get(peer);
+    return queue.frameBytes - queue.headOffset;
+  }
+
   synchronized boolean hasFrames(int peer) {
     return !queues.get(peer).entries.isEmpty();
   }

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.EventLoops;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
@@ -98,6 +99,7 @@ public final class Transport implements Network {
                             loop -> loop, loop -> new FairScheduler(loops.getVerifier(loop))))),
             hooks,
             new ConnectionLog(receiver),
+            EgressScheduler.create(loops.getBulkLoops().getFirst()),
             new Semaphore(0));
     this.controlLinks = createLinks(TrafficClass.CONTROL, List.of(controlLoop), epoch, receiver);
     this.bulkLinks = createLinks(TrafficClass.BULK, loops.getBulkLoops(), epoch, receiver);
@@ -191,6 +193,7 @@ public final class Transport implements Network {
       return;
     }
     Links links = getLinks(message.getTrafficClass());
+    context.egress().chargeBytes((long) frame.length() * members.size());
     links.queues().enqueueFrame(frame, members);
     for (int member : members) {
       links.getGroup(member).markPending(member);
@@ -213,6 +216,11 @@ public final class Transport implements Network {
   public void openControlLink(int peer) {
     PeerLink link = getLink(peer, TrafficClass.CONTROL);
     link.getLoop().execute(link::openConnection);
+  }
+
+  /** Returns the scheduler of the upload, which client connections share. */
+  public EgressScheduler getEgress() {
+    return context.egress();
   }
 
   public TrafficCounters getCounters() {

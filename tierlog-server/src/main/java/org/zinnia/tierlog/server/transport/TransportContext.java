@@ -2,6 +2,7 @@ package org.zinnia.tierlog.server.transport;
 
 import java.util.concurrent.Semaphore;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 
 /** What all links and connections of one transport share. */
 record TransportContext(
@@ -11,4 +12,5 @@ record TransportContext(
     InboundContext inbound,
     ConnectionHooks hooks,
     ConnectionLog log,
+    EgressScheduler egress,
     Semaphore paddingPermits) {}

@@ -24,6 +24,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -58,6 +59,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
@@ -85,6 +87,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
   final BlockingQueue<Nonce> requestedNonces = new LinkedBlockingQueue<>();
   final AtomicInteger readCount = new AtomicInteger();
   final ManagedChannel channel;
+  final EgressScheduler egress = EgressScheduler.create(ForkJoinPool.commonPool());
 
   /** Each task of the read executor takes a permit first, so draining them stalls the disk. */
   final Semaphore readPermits = new Semaphore(Integer.MAX_VALUE / 2);
@@ -103,7 +106,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Genesis genesis = CLUSTER.getGenesis();
     executor =
         new BlockExecutor(genesis, 0, store, store, new SettlementLedger(genesis), summaries::add);
-    service = new LogService(epochs, 0, this, store, store, this::executeRead, limits);
+    service = new LogService(epochs, 0, this, store, store, this::executeRead, egress, limits);
     InetAddress loopback = InetAddress.getLoopbackAddress();
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))

@@ -302,15 +302,17 @@ class ReadApiTest {
     Iterator<RangeResponse> slowFollower = stub.follow(request);
     List<Long> slowIndexes = new ArrayList<>(verifyRange(slowFollower.next()));
     Iterator<RangeResponse> fastFollower = stub.follow(request);
-    int responseCount = blockCount / 2;
+    int responseCount = 0;
 
-    IntStream.range(0, responseCount)
-        .forEach(_ -> assertThat(verifyRange(fastFollower.next())).hasSize(2));
+    for (int entryCount = 0; entryCount < blockCount; responseCount++) {
+      entryCount += verifyRange(fastFollower.next()).size();
+    }
 
     // The slow one has read one response, its stub holds the second, and the transport the third.
     assertThat(api.readCount.get()).isLessThanOrEqualTo(responseCount + 3);
-    IntStream.range(1, responseCount)
-        .forEach(_ -> slowIndexes.addAll(verifyRange(slowFollower.next())));
+    while (slowIndexes.size() < blockCount) {
+      slowIndexes.addAll(verifyRange(slowFollower.next()));
+    }
     assertThat(slowIndexes).isEqualTo(LongStream.range(0, blockCount).boxed().toList());
   }
 

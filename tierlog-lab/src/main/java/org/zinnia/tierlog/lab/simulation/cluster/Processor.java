@@ -76,6 +76,10 @@ public final class Processor {
     }
   }
 
+  long getBacklogMs() {
+    return link.getBacklogMs();
+  }
+
   void setPaused(boolean isPaused) {
     link.setPaused(isPaused);
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.client.BoundaryFetcher;
@@ -50,6 +51,7 @@ final class ReplicaProcess implements ReplicaListener {
   private final RandomGenerator random;
   private final Machine machine;
   private final Observer observer;
+  private final SimulatedEgress egress;
   private final SegmentStore store;
   private final LogExecutor executor;
   private final Replica replica;
@@ -87,6 +89,7 @@ final class ReplicaProcess implements ReplicaListener {
     this.machine = machine;
     this.observer = machine.getObserver();
     this.store = store;
+    this.egress = new SimulatedEgress(cluster, machine);
     this.clockOriginMs = random.nextLong(-MAX_CLOCK_ORIGIN_MS, MAX_CLOCK_ORIGIN_MS);
     ObservedStore observedStore = new ObservedStore(store, machine, cluster.getBatchCache());
     this.executor =
@@ -105,7 +108,8 @@ final class ReplicaProcess implements ReplicaListener {
                 .getHooks()
                 .decorateNetwork(
                     (members, message) ->
-                        cluster.getNetwork().multicast(machine, members, message)),
+                        egress.chargeBytes(
+                            cluster.getNetwork().multicast(machine, members, message))),
             this,
             executor,
             cluster.getSpec().syncOptions(),
@@ -246,6 +250,15 @@ final class ReplicaProcess implements ReplicaListener {
   @Override
   public boolean submitRead(Runnable task) {
     scheduleDiskTask(random.nextInt(MAX_READ_MS + 1), task);
+    return true;
+  }
+
+  @Override
+  public boolean submitBackgroundRead(int peer, LongSupplier task) {
+    var _ =
+        egress
+            .requestTurn(peer)
+            .thenAccept(turn -> submitRead(() -> turn.finishTransfer(task.getAsLong())));
     return true;
   }
 

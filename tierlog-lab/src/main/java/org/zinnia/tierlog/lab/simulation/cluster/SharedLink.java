@@ -49,6 +49,10 @@ final class SharedLink {
     bytesPerMs = Math.max(1, Math.round(bandwidthMbitS * 1000 / Byte.SIZE));
   }
 
+  long getBacklogMs() {
+    return queues.values().stream().mapToLong(backlog -> backlog.byteCount).sum() / bytesPerMs;
+  }
+
   void setPaused(boolean isPaused) {
     this.isPaused = isPaused;
   }

@@ -169,8 +169,11 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Encodes and reads the message once. All receivers share the result, which is immutable. */
-  void multicast(Machine from, Collection<Integer> members, PeerMessage message) {
+  /**
+   * Encodes and reads the message once. All receivers share the result, which is immutable. Returns
+   * the bytes of all copies.
+   */
+  long multicast(Machine from, Collection<Integer> members, PeerMessage message) {
     from.getObserver().onMessageSent(from, members, message);
     BatchCache cache = cluster.getBatchCache();
     BatchCache.Frame frame;
@@ -183,7 +186,7 @@ public final class SimulatedNetwork {
       if (from.isHonest()) {
         throw e;
       }
-      return;
+      return 0;
     }
     for (int member : members) {
       Checks.checkState(
@@ -192,6 +195,7 @@ public final class SimulatedNetwork {
         sendMessage(from, to, frame.message(), frame.encoding());
       }
     }
+    return (long) frame.encoding().getLength() * members.size();
   }
 
   private void sendMessage(Machine from, Machine to, InboundMessage message, Bytes frame) {
