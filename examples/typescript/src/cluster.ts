@@ -51,6 +51,7 @@ export interface Genesis {
     client_keys: string[];
     account_count: bigint;
     opening_balance: bigint;
+    encryption_key?: string;
     governance_key?: { public_key: string; possession_proof: string };
   }[];
 }
@@ -86,6 +87,7 @@ const encodeMember = (member: Genesis["members"][number]) =>
         parseHex(member.governance_key.public_key + member.governance_key.possession_proof),
     ),
     encodeString(member.name),
+    encodeExtension(member.encryption_key ? parseHex(member.encryption_key) : undefined),
     encodeString(member.region),
     encodeAddress(member.peer_address),
     encodeAddress(member.client_address),
@@ -134,6 +136,7 @@ const readAddress = (decoder: Decoder) => [decoder.readBytes(), decoder.readInt3
 const readMember = (decoder: Decoder) => ({
   governanceKey: decoder.readExtension(() => decoder.readFixed(192 + 96)),
   name: decoder.readBytes().toString(),
+  encryptionKey: decoder.readExtension(() => decoder.readFixed(32)),
   region: decoder.readBytes().toString(),
   addresses: [readAddress(decoder), readAddress(decoder)],
   voteKey: decoder.readFixed(192),

@@ -20,6 +20,12 @@ public record MemberInfo(
   /** The attribute with the first balance of each of them. */
   public static final String OPENING_BALANCE = "opening_balance";
 
+  /**
+   * The attribute with the key, in lowercase hex, for which its messages are encrypted, if it has
+   * one.
+   */
+  public static final String ENCRYPTION_KEY = "encryption_key";
+
   public MemberInfo {
     clientKeys = List.copyOf(clientKeys);
     attributes = Collections.unmodifiableSortedMap(new TreeMap<>(attributes));

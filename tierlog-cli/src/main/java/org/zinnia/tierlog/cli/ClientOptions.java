@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
-import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import picocli.CommandLine.Option;
 
@@ -30,8 +30,7 @@ final class ClientOptions extends MemberOptions {
   ClientBuilder newClient(ClientContext context) throws IOException {
     Checks.checkRange("--member", member, 0, Limits.MAX_MEMBERS - 1);
     epochOptions.bootstrapEpochs(context.getEpochs());
-    Signer key =
-        new NativeEd25519Scheme().createSigner(KeyFile.read(resolveKeyFile(), KeyFile.Kind.CLIENT));
+    Signer key = ClientKeys.openSigner(resolveKeyFile());
     return context.newClient(member, key, timeoutS * 1000L);
   }
 

@@ -8,10 +8,14 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
@@ -20,6 +24,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.server.runtime.BlockingLog;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.runtime.Logging;
@@ -108,7 +113,8 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--previous-key",
       paramLabel = "FILE",
-      description = "An earlier client key, to decrypt the messages of its time. Repeatable.")
+      description =
+          "An earlier decryption or client key, to decrypt the messages of its time. Repeatable.")
   List<Path> previousKeyFiles = new ArrayList<>();
 
   @Option(
@@ -139,7 +145,7 @@ final class GatewayCommand implements Callable<Integer> {
                 settings,
                 context,
                 client.newClient(context),
-                readClientSecrets(),
+                readDecryptionSecrets(context),
                 auditLog::writeLine)) {
       Runtime.getRuntime()
           .addShutdownHook(
@@ -156,13 +162,26 @@ final class GatewayCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Bytes> readClientSecrets() throws IOException {
-    List<Bytes> secrets = new ArrayList<>();
-    secrets.add(KeyFile.read(client.resolveKeyFile(), KeyFile.Kind.CLIENT));
-    secrets.addAll(KeyFile.readPreviousClientKeys(client.resolveKeyFile().resolveSibling("")));
+  private List<Bytes> readDecryptionSecrets(ClientContext context) throws IOException {
+    List<Bytes> secrets =
+        new ArrayList<>(ClientKeys.readDecryptionSecrets(client.resolveKeyFile()));
     for (Path file : previousKeyFiles) {
-      secrets.add(KeyFile.read(file, KeyFile.Kind.CLIENT));
+      secrets.add(KeyFile.read(file, KeyFile.Kind.CLIENT, Set.of(KeyFile.Kind.DECRYPTION)));
     }
+    List<Bytes> publicKeys =
+        secrets.stream()
+            .map(secret -> new NativeEd25519Scheme().createSigner(secret).getPublicKey())
+            .toList();
+
+    Checks.checkArgument(
+        BoundaryFetcher.fetchUntil(
+            context.getEpochs(),
+            known ->
+                !Collections.disjoint(
+                    publicKeys, known.getMember(client.member).listRecipientKeys())),
+        "no key decrypts the messages to member %d: copy its decryption.key into the directory of %s",
+        client.member,
+        client.resolveKeyFile());
     return secrets;
   }
 

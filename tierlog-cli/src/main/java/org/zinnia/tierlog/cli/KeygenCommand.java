@@ -16,7 +16,9 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Passphrase;
 import org.zinnia.tierlog.server.config.KeyChange;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
@@ -27,13 +29,18 @@ import picocli.CommandLine.Option;
 /** {@code tierlog keygen}. */
 @Command(
     name = "keygen",
-    description = "Create a member's private keys and its signed public descriptor.")
+    description = "Create a member's private keys and its signed public descriptor.",
+    footer =
+        "%nThe keys are encrypted if "
+            + Passphrase.FILE_VARIABLE
+            + " names a file with a passphrase.")
 final class KeygenCommand implements Callable<Integer> {
   private static final int DEFAULT_ACCOUNT_COUNT = 1000;
 
   enum Rotation {
     REPLICA,
-    CLIENT
+    CLIENT,
+    DECRYPTION
   }
 
   record Result(String name, String descriptorFile, String fingerprint) {}
@@ -100,13 +107,19 @@ final class KeygenCommand implements Callable<Integer> {
       names = "--rotate",
       paramLabel = "KEYS",
       description =
-          "With --from: 'replica' replaces the replica's keys, 'client' adds a client key. Repeatable.")
+          "With --from: 'replica' replaces the replica's keys, 'client' adds a client key, 'decryption' replaces the decryption key. Repeatable.")
   List<Rotation> rotations = new ArrayList<>();
 
   @Option(
       names = "--retire-client-keys",
       description = "With --from: list only the newest client key.")
   boolean retiresClientKeys;
+
+  @Option(
+      names = "--client-key-uri",
+      paramLabel = "URI",
+      description = "The PKCS #11 URI of an Ed25519 key that becomes the new client key.")
+  @Nullable String clientKeyUri;
 
   @Override
   public Integer call() throws IOException {
@@ -115,7 +128,9 @@ final class KeygenCommand implements Callable<Integer> {
     if (sourceDirectory == null) {
       Checks.checkArgument(
           collectChanges().isEmpty(), "--rotate and --retire-client-keys need --from");
-      member = KeyGenerator.generateMember(createProfile(), keyDirectory, crypto);
+      member =
+          KeyGenerator.generateMember(
+              createProfile(), ProtocolVersion.LATEST, clientKeyUri, keyDirectory, crypto);
     } else {
       Member source =
           MemberDescriptorFile.read(
@@ -123,7 +138,12 @@ final class KeygenCommand implements Callable<Integer> {
               .member();
       member =
           KeyGenerator.updateMember(
-              sourceDirectory, updateProfile(source), collectChanges(), keyDirectory, crypto);
+              sourceDirectory,
+              updateProfile(source),
+              collectChanges(),
+              clientKeyUri,
+              keyDirectory,
+              crypto);
     }
     Result result =
         new Result(
@@ -176,7 +196,14 @@ final class KeygenCommand implements Callable<Integer> {
     Set<KeyChange> changes = EnumSet.noneOf(KeyChange.class);
     for (Rotation rotation : rotations) {
       changes.add(
-          rotation == Rotation.REPLICA ? KeyChange.ROTATE_REPLICA_KEYS : KeyChange.ADD_CLIENT_KEY);
+          switch (rotation) {
+            case REPLICA -> KeyChange.ROTATE_REPLICA_KEYS;
+            case CLIENT -> KeyChange.ADD_CLIENT_KEY;
+            case DECRYPTION -> KeyChange.ROTATE_DECRYPTION_KEY;
+          });
+    }
+    if (clientKeyUri != null && sourceDirectory != null) {
+      changes.add(KeyChange.ADD_CLIENT_KEY);
     }
     if (retiresClientKeys) {
       changes.add(KeyChange.RETIRE_CLIENT_KEYS);

@@ -150,6 +150,8 @@ record ProposalSummary(
         "governance key",
         governanceKey == null ? "none" : Hash.compute(governanceKey.publicKey()).toHex());
     fields.put("client_keys", member.clientKeys().stream().map(Bytes::toHex).toList());
+    Bytes encryptionKey = member.encryptionKey();
+    fields.put("encryption_key", encryptionKey == null ? "none" : encryptionKey.toHex());
     fields.put("account_count", member.accountCount());
     fields.put("opening_balance", member.openingBalance());
     return fields;

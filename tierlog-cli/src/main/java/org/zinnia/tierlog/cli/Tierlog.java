@@ -25,6 +25,7 @@ public final class Tierlog {
   private static final List<Class<?>> COMMANDS =
       List.of(
           KeygenCommand.class,
+          EncryptKeysCommand.class,
           GenesisCommand.class,
           ConfigCommand.class,
           FormatCommand.class,

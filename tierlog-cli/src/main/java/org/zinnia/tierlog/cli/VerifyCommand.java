@@ -21,6 +21,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.StoredMessage;
@@ -30,7 +31,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -70,7 +70,7 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--key",
       paramLabel = "FILE",
       description =
-          "The payer's or the payee's client key, for the --message of an ISO 20022 payment.")
+          "The payer's or the payee's decryption key, or a client key beside it, for the --message of an ISO 20022 payment.")
   @Nullable Path keyFile;
 
   @Option(
@@ -217,8 +217,7 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private Bytes decryptMessage(Payment payment) throws IOException {
-    List<Bytes> secrets =
-        keyFile == null ? List.of() : List.of(KeyFile.read(keyFile, KeyFile.Kind.CLIENT));
+    List<Bytes> secrets = keyFile == null ? List.of() : ClientKeys.readDecryptionSecrets(keyFile);
     return new AttachmentCipher(secrets)
         .decryptAttachment(payment.transfer())
         .orElseThrow(

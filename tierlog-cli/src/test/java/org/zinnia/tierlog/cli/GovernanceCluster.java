@@ -50,6 +50,7 @@ final class GovernanceCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
+  private final int protocolVersion;
   private final Genesis genesis;
   private final Set<Integer> usedPorts = new HashSet<>();
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
@@ -63,6 +64,7 @@ final class GovernanceCluster implements AutoCloseable {
   }
 
   GovernanceCluster(Path directory, int protocolVersion) throws IOException {
+    this.protocolVersion = protocolVersion;
     this.directory = directory;
     List<Member> members = new ArrayList<>();
     for (int member = 0; member < FOUNDER_COUNT; member++) {
@@ -97,7 +99,8 @@ final class GovernanceCluster implements AutoCloseable {
     MemberProfile profile =
         new MemberProfile(
             "bank-" + member, "local", findFreeAddress(), findFreeAddress(), 2, OPENING_BALANCE);
-    return KeyGenerator.generateMember(profile, getKeyDirectory(member), CRYPTO);
+    return KeyGenerator.generateMember(
+        profile, protocolVersion, null, getKeyDirectory(member), CRYPTO);
   }
 
   Address findFreeAddress() throws IOException {

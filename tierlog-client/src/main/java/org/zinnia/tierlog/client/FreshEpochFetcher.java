@@ -2,11 +2,12 @@ package org.zinnia.tierlog.client;
 
 import io.grpc.ManagedChannel;
 import java.security.SecureRandom;
-import java.util.List;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
@@ -24,8 +25,11 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 public final class FreshEpochFetcher {
   private static final System.Logger LOGGER = System.getLogger(FreshEpochFetcher.class.getName());
 
-  /** How many random members each attempt asks at once. */
-  private static final List<Integer> GROUP_SIZES = List.of(2, 16);
+  /** Replicas that have just started answer before they vote. */
+  private static final long TIMEOUT_MS = 10_000;
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int MAX_CONCURRENT_CALLS = 16;
 
   private FreshEpochFetcher() {}
 
@@ -33,19 +37,25 @@ public final class FreshEpochFetcher {
    * Blocks, and returns whether the log of {@code epochs} has committed a nonce during the call.
    */
   public static boolean fetchCurrent(EpochChain epochs) {
-    BoundaryFetcher.fetchLatest(epochs);
+    if (!BoundaryFetcher.fetchLatest(epochs)) {
+      return false;
+    }
     Nonce nonce = Nonce.draw(new SecureRandom());
-    for (int groupSize : GROUP_SIZES) {
+    long deadlineMs = ClusterAccess.getNowMs() + TIMEOUT_MS;
+    for (int callCount = 2;
+        ClusterAccess.getNowMs() < deadlineMs;
+        callCount = MAX_CONCURRENT_CALLS) {
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         threads.invokeAny(
             BoundaryFetcher.shuffleAddresses(epochs.getLatestEpoch().getConfiguration(), Set.of())
                 .stream()
-                .limit(groupSize)
+                .limit(callCount)
                 .map(address -> Executors.callable(() -> proveFreshness(epochs, address, nonce)))
                 .toList());
         return true;
       } catch (ExecutionException e) {
         LOGGER.log(System.Logger.Level.DEBUG, "no proof of freshness: " + e.getCause());
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         break;

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.execution;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,13 +67,18 @@ public final class ApplicationMachine implements StateMachine {
 
   private static MemberInfo convertMembership(Membership membership) {
     Member member = membership.member();
+    Map<String, String> attributes = new HashMap<>();
+    attributes.put(MemberInfo.ACCOUNT_COUNT, Integer.toString(member.accountCount()));
+    attributes.put(MemberInfo.OPENING_BALANCE, Long.toString(member.openingBalance()));
+    Bytes encryptionKey = member.encryptionKey();
+    if (encryptionKey != null) {
+      attributes.put(MemberInfo.ENCRYPTION_KEY, encryptionKey.toHex());
+    }
     return new MemberInfo(
         member.name(),
         membership.isActive(),
         member.clientKeys().stream().map(Bytes::toHex).toList(),
-        Map.of(
-            MemberInfo.ACCOUNT_COUNT, Integer.toString(member.accountCount()),
-            MemberInfo.OPENING_BALANCE, Long.toString(member.openingBalance())));
+        attributes);
   }
 
   private <T> T callRuntime(Function<ApplicationRuntime, T> call) {

@@ -59,18 +59,29 @@ class ClientGuideTest {
 
   @Test
   void theCommandsPrintWhatTheGuideShows() throws Exception {
-    String guide =
-        Files.readString(Tarball.getHome().resolve("docs/client-guide.md"))
-            .replace(":7480", ":" + findFreePort())
-            .replace(":7481", ":" + findFreePort())
-            .replace(":7482", ":" + findFreePort())
-            .replace(":7483", ":" + findFreePort());
+    String guide = readGuide("client-guide.md");
     if (System.getenv("CI") == null) {
       guide = guide.replaceFirst("(?s)## The Java SDK.*(?=## Stop)", "");
     }
 
     assertThat(runScript(PRELUDE + extractBlocks(guide, "sh")))
         .isEqualTo(extractBlocks(guide, "text"));
+  }
+
+  @Test
+  void theCommandsOfTheKeyGuidePrintWhatItShows() throws Exception {
+    String guide = readGuide("keys.md");
+
+    assertThat(runScript(PRELUDE + extractBlocks(guide, "sh")))
+        .isEqualTo(extractBlocks(guide, "text"));
+  }
+
+  private static String readGuide(String name) throws Exception {
+    String guide = Files.readString(Tarball.getHome().resolve("docs").resolve(name));
+    for (int port = 7480; port <= 7483; port++) {
+      guide = guide.replace(":" + port, ":" + findFreePort());
+    }
+    return guide;
   }
 
   private String runScript(String script) throws IOException, InterruptedException {

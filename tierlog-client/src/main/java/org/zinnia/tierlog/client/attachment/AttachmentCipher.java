@@ -29,8 +29,9 @@ import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
- * Compresses a transfer's attachment, and encrypts it for every client key of the payer's and the
- * payee's members. Each attachment carries its wrapped content key, which is reused for an hour
+ * Compresses a transfer's attachment, and encrypts it for the {@link
+ * org.zinnia.tierlog.protocol.cluster.Member#listRecipientKeys recipient keys} of the payer's and
+ * the payee's members. Each attachment carries its wrapped content key, which is reused for an hour
  * between the same keys, so that few attachments need public-key operations. Thread-safe.
  */
 public final class AttachmentCipher {
@@ -45,13 +46,13 @@ public final class AttachmentCipher {
   private static final ThreadLocal<Cipher> AES_GCM =
       ThreadLocal.withInitial(AttachmentCipher::createCipher);
 
-  /** {@code recipients} holds {@code key}, wrapped once for each of {@code clientKeys}. */
-  private record ContentKey(SecretKey key, Bytes recipients, List<Bytes> clientKeys) {}
+  /** {@code recipients} holds {@code key}, wrapped once for each of {@code recipientKeys}. */
+  private record ContentKey(SecretKey key, Bytes recipients, List<Bytes> recipientKeys) {}
 
   /** Different keys may have the same id. */
   private final ListMultimap<Bytes, Bytes> secretsByKeyId = ArrayListMultimap.create();
 
-  private final LoadingCache<List<Bytes>, ContentKey> contentKeysByClientKeys =
+  private final LoadingCache<List<Bytes>, ContentKey> contentKeysByRecipientKeys =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CACHED_KEYS)
           .expireAfterWrite(CONTENT_KEY_LIFETIME)
@@ -61,9 +62,9 @@ public final class AttachmentCipher {
           .maximumSize(MAX_CACHED_KEYS)
           .build(CacheLoader.from(this::unwrapKey));
 
-  /** {@code clientSecrets}, current or retired, are needed only to decrypt. */
-  public AttachmentCipher(List<Bytes> clientSecrets) {
-    for (Bytes secret : clientSecrets) {
+  /** {@code secrets}, current or retired, are needed only to decrypt. */
+  public AttachmentCipher(List<Bytes> secrets) {
+    for (Bytes secret : secrets) {
       secretsByKeyId.put(
           new NativeEd25519Scheme().createSigner(secret).getPublicKey().slice(0, KEY_ID_BYTES),
           secret);
@@ -108,8 +109,8 @@ public final class AttachmentCipher {
     return configuration.isRemoved(payee)
         || (configuration.isActive(payee)
             && !Collections.disjoint(
-                getContentKey(transfer, configuration).clientKeys(),
-                configuration.getMember(payee).clientKeys()));
+                getContentKey(transfer, configuration).recipientKeys(),
+                configuration.getMember(payee).listRecipientKeys()));
   }
 
   /** Returns empty if the attachment is invalid, or is not encrypted for one of the secrets. */
@@ -134,11 +135,11 @@ public final class AttachmentCipher {
   }
 
   private ContentKey getContentKey(Transfer transfer, Configuration configuration) {
-    return contentKeysByClientKeys.getUnchecked(
+    return contentKeysByRecipientKeys.getUnchecked(
         Stream.of(transfer.payer().member(), transfer.payee().member())
             .distinct()
             .filter(configuration::isActive)
-            .flatMap(member -> configuration.getMember(member).clientKeys().stream())
+            .flatMap(member -> configuration.getMember(member).listRecipientKeys().stream())
             .toList());
   }
 
@@ -161,18 +162,18 @@ public final class AttachmentCipher {
         .map(key -> new SecretKeySpec(key, "AES"));
   }
 
-  private static ContentKey createContentKey(List<Bytes> clientKeys) {
+  private static ContentKey createContentKey(List<Bytes> recipientKeys) {
     byte[] key = generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
     Encoder recipients = new Encoder();
     List<Bytes> usableKeys = new ArrayList<>();
-    for (Bytes clientKey : clientKeys) {
-      KeyWrapping.wrapKey(key, clientKey)
+    for (Bytes recipientKey : recipientKeys) {
+      KeyWrapping.wrapKey(key, recipientKey)
           .ifPresent(
               wrapped -> {
                 recipients
-                    .writeFixedBytes(clientKey.slice(0, KEY_ID_BYTES))
+                    .writeFixedBytes(recipientKey.slice(0, KEY_ID_BYTES))
                     .writeFixedBytes(wrapped);
-                usableKeys.add(clientKey);
+                usableKeys.add(recipientKey);
               });
     }
     return new ContentKey(new SecretKeySpec(key, "AES"), recipients.toBytes(), usableKeys);

@@ -12,8 +12,8 @@ import org.bouncycastle.util.BigIntegers;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Wraps a content key with HPKE (RFC 9180) for the holder of an Ed25519 client key. The key is used
- * in its X25519 form, so a member publishes and rotates no further key.
+ * Wraps a content key with HPKE (RFC 9180) for the holder of an Ed25519 key, which is used in its
+ * X25519 form.
  */
 final class KeyWrapping {
   static final int CONTENT_KEY_BYTES = 16;
@@ -30,12 +30,12 @@ final class KeyWrapping {
   private KeyWrapping() {}
 
   /** Returns empty for a key of small order, which has no secret. */
-  static Optional<Bytes> wrapKey(byte[] contentKey, Bytes clientKey) {
+  static Optional<Bytes> wrapKey(byte[] contentKey, Bytes recipientKey) {
     HPKE hpke = createHpke();
     try {
       byte[][] ciphertextAndEncapsulation =
           hpke.seal(
-              hpke.deserializePublicKey(convertPublicKey(clientKey)),
+              hpke.deserializePublicKey(convertPublicKey(recipientKey)),
               INFO,
               NO_ASSOCIATED_DATA,
               contentKey,
@@ -50,12 +50,12 @@ final class KeyWrapping {
     }
   }
 
-  /** Returns empty unless {@code wrappedKey} is valid and for {@code clientSecret}. */
-  static Optional<byte[]> unwrapKey(Bytes wrappedKey, Bytes clientSecret) {
+  /** Returns empty unless {@code wrappedKey} is valid and for {@code secret}. */
+  static Optional<byte[]> unwrapKey(Bytes wrappedKey, Bytes secret) {
     HPKE hpke = createHpke();
     // The scalar of RFC 8032, section 5.1.5. X25519 clamps it in the same way.
     byte[] scalar =
-        Arrays.copyOf(Hashing.sha512().hashBytes(clientSecret.toArray()).asBytes(), X25519_BYTES);
+        Arrays.copyOf(Hashing.sha512().hashBytes(secret.toArray()).asBytes(), X25519_BYTES);
     try {
       return Optional.of(
           hpke.open(
@@ -73,8 +73,8 @@ final class KeyWrapping {
   }
 
   /** The map u = (1 + y) / (1 - y) of RFC 7748, section 4.1. Both encodings are little-endian. */
-  private static byte[] convertPublicKey(Bytes clientKey) {
-    BigInteger y = new BigInteger(1, Arrays.reverse(clientKey.toArray())).clearBit(255);
+  private static byte[] convertPublicKey(Bytes recipientKey) {
+    BigInteger y = new BigInteger(1, Arrays.reverse(recipientKey.toArray())).clearBit(255);
     BigInteger u =
         BigInteger.ONE
             .add(y)

@@ -2,8 +2,10 @@ package org.zinnia.tierlog.ledger.settlement;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.BlockContext;
+import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -20,13 +22,18 @@ final class TransferRules {
   private final Balances balances;
 
   /** Indexed by member. */
-  private final List<List<Bytes>> clientKeys;
+  private final List<List<Bytes>> recipientKeys;
 
   TransferRules(ApplicationConfiguration configuration, Balances balances) {
     this.balances = balances;
-    this.clientKeys =
+    this.recipientKeys =
         configuration.members().stream()
-            .map(member -> member.clientKeys().stream().map(Bytes::parseHex).toList())
+            .map(
+                member ->
+                    Optional.ofNullable(member.attributes().get(MemberInfo.ENCRYPTION_KEY))
+                        .map(List::of)
+                        .orElse(member.clientKeys()))
+            .map(keys -> keys.stream().map(Bytes::parseHex).toList())
             .toList();
   }
 
@@ -92,7 +99,7 @@ final class TransferRules {
     }
     byte[] attachment = new byte[payload.limit() - headerBytes];
     payload.get(headerBytes, attachment);
-    return MessageRecipients.excludesKeys(Bytes.wrap(attachment), clientKeys.get(payeeMember));
+    return MessageRecipients.excludesKeys(Bytes.wrap(attachment), recipientKeys.get(payeeMember));
   }
 
   Outcome executeLinked(

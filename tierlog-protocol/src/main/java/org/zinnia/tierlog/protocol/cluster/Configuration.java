@@ -45,6 +45,12 @@ public record Configuration(
         ProtocolVersion.GOVERNANCE_KEYS,
         version);
     Checks.checkArgument(
+        version >= ProtocolVersion.ENCRYPTION_KEYS
+            || memberships.stream().allMatch(entry -> entry.member().encryptionKey() == null),
+        "an encryption key needs protocol version %d, but the configuration has version %d",
+        ProtocolVersion.ENCRYPTION_KEYS,
+        version);
+    Checks.checkArgument(
         version >= ProtocolVersion.APPLICATIONS || application.equals(ApplicationSpec.DEFAULT),
         "application settings need protocol version %d, but the configuration has version %d",
         ProtocolVersion.APPLICATIONS,

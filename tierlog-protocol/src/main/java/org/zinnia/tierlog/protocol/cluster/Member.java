@@ -26,6 +26,8 @@ import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
  * @param accountCount how many ledger accounts the member owns
  * @param openingBalance the genesis balance of each of those accounts, in minor units
  * @param governanceKey null if the member approves proposals with its vote key
+ * @param encryptionKey the Ed25519 point for which messages to the member are encrypted, or null if
+ *     they are for its client keys
  */
 public record Member(
     String name,
@@ -39,7 +41,8 @@ public record Member(
     List<Bytes> clientKeys,
     int accountCount,
     long openingBalance,
-    @JsonSetter(nulls = Nulls.SET) @Nullable GovernanceKey governanceKey)
+    @JsonSetter(nulls = Nulls.SET) @Nullable GovernanceKey governanceKey,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Bytes encryptionKey)
     implements Encodable {
   public Member {
     checkLength("voteKey", voteKey, BlsScheme.PUBLIC_KEY_BYTES);
@@ -52,10 +55,46 @@ public record Member(
     Checks.checkArgument(
         governanceKey == null || !governanceKey.publicKey().equals(voteKey),
         "governanceKey equals voteKey, expected separate keys");
+    if (encryptionKey != null) {
+      checkLength("encryptionKey", encryptionKey, Ed25519Scheme.PUBLIC_KEY_BYTES);
+      Checks.checkArgument(
+          !clientKeys.contains(encryptionKey),
+          "encryptionKey is one of the clientKeys, expected separate keys");
+    }
     clientKeys = List.copyOf(clientKeys);
   }
 
-  /** Creates a member without a governance key. */
+  /** Creates a member without an encryption key. */
+  public Member(
+      String name,
+      String region,
+      Address peerAddress,
+      Address clientAddress,
+      Bytes voteKey,
+      Bytes possessionProof,
+      Bytes replyKey,
+      Bytes tlsCertificate,
+      List<Bytes> clientKeys,
+      int accountCount,
+      long openingBalance,
+      @Nullable GovernanceKey governanceKey) {
+    this(
+        name,
+        region,
+        peerAddress,
+        clientAddress,
+        voteKey,
+        possessionProof,
+        replyKey,
+        tlsCertificate,
+        clientKeys,
+        accountCount,
+        openingBalance,
+        governanceKey,
+        null);
+  }
+
+  /** Creates a member with neither a governance key nor an encryption key. */
   public Member(
       String name,
       String region,
@@ -80,13 +119,17 @@ public record Member(
         clientKeys,
         accountCount,
         openingBalance,
+        null,
         null);
   }
 
   public static Member decode(Decoder decoder) {
     GovernanceKey governanceKey = decoder.readExtension(GovernanceKey::decode);
+    String name = decoder.readString(Limits.MAX_MESSAGE_BYTES);
+    Bytes encryptionKey =
+        decoder.readExtension(in -> in.readFixedBytes(Ed25519Scheme.PUBLIC_KEY_BYTES));
     return new Member(
-        decoder.readString(Limits.MAX_MESSAGE_BYTES),
+        name,
         decoder.readString(Limits.MAX_MESSAGE_BYTES),
         Address.decode(decoder),
         Address.decode(decoder),
@@ -98,7 +141,8 @@ public record Member(
             Limits.MAX_CLIENT_KEYS, in -> in.readFixedBytes(Ed25519Scheme.PUBLIC_KEY_BYTES)),
         decoder.readInt(),
         decoder.readLong(),
-        governanceKey);
+        governanceKey,
+        encryptionKey);
   }
 
   /** Rejects a replica key or governance key that two of {@code members} share. */
@@ -141,7 +185,8 @@ public record Member(
         keys,
         accountCount,
         openingBalance,
-        governanceKey);
+        governanceKey,
+        encryptionKey);
   }
 
   /**
@@ -161,12 +206,18 @@ public record Member(
         clientKeys,
         accountCount,
         openingBalance,
-        governanceKey == null ? new GovernanceKey(voteKey, possessionProof) : governanceKey);
+        governanceKey == null ? new GovernanceKey(voteKey, possessionProof) : governanceKey,
+        encryptionKey);
   }
 
   /** Returns the key that verifies the member's approval of a proposal. */
   public Bytes selectApprovalKey() {
     return governanceKey == null ? voteKey : governanceKey.publicKey();
+  }
+
+  /** Returns the keys for which a message to or from this member is encrypted. */
+  public List<Bytes> listRecipientKeys() {
+    return encryptionKey == null ? clientKeys : List.of(encryptionKey);
   }
 
   /** Returns the vote key, the reply key and the TLS certificate. */
@@ -188,6 +239,7 @@ public record Member(
     encoder
         .writeExtension(governanceKey, Encoder::write)
         .writeString(name)
+        .writeExtension(encryptionKey, Encoder::writeFixedBytes)
         .writeString(region)
         .write(peerAddress)
         .write(clientAddress)

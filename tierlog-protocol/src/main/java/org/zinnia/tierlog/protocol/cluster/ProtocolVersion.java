@@ -12,6 +12,9 @@ public final class ProtocolVersion {
   /** The first version in which a member can have a {@link GovernanceKey}. */
   public static final int GOVERNANCE_KEYS = 2;
 
+  /** The first version in which a member can have a separate key for decrypting. */
+  public static final int ENCRYPTION_KEYS = 4;
+
   /** The first version in which a new member is a learner until its {@link Promotion}. */
   public static final int LEARNERS = 4;
 

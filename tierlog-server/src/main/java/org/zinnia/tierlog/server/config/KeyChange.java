@@ -6,6 +6,8 @@ public enum KeyChange {
   ROTATE_REPLICA_KEYS,
   /** Lists a new client key after the existing ones, which stay valid. */
   ADD_CLIENT_KEY,
+  /** Replaces the decryption key, or adds the first one. */
+  ROTATE_DECRYPTION_KEY,
   /** Lists only the newest client key. */
   RETIRE_CLIENT_KEYS
 }

@@ -12,7 +12,6 @@ import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Date;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,12 +30,14 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -65,25 +66,55 @@ public final class KeyGenerator {
   /** Creates a key directory, which must be missing or empty, with new keys of every kind. */
   public static Member generateMember(MemberProfile profile, Path keyDirectory, Crypto crypto)
       throws IOException {
+    return generateMember(profile, ProtocolVersion.LATEST, null, keyDirectory, crypto);
+  }
+
+  /**
+   * Creates a key directory with the kinds of key that {@code protocolVersion} has.
+   *
+   * @param clientKeyUri a PKCS #11 key that takes the place of a generated client key, or null
+   */
+  public static Member generateMember(
+      MemberProfile profile,
+      int protocolVersion,
+      @Nullable String clientKeyUri,
+      Path keyDirectory,
+      Crypto crypto)
+      throws IOException {
     Map<Kind, Bytes> secrets = new EnumMap<>(Kind.class);
     secrets.put(Kind.VOTE, generateSecret());
     secrets.put(Kind.REPLY, generateSecret());
     Bytes certificate = generateTlsIdentity(profile, secrets);
-    List<Bytes> clientKeys = List.of(generateClientKey(secrets, crypto));
-    return writeKeyDirectory(
-        keyDirectory, profile, secrets, List.of(), certificate, clientKeys, crypto);
+    ClientKeySet clientKeys = new ClientKeySet(crypto.ed25519());
+    if (protocolVersion >= ProtocolVersion.ENCRYPTION_KEYS) {
+      clientKeys.replaceDecryptionKey();
+    }
+    clientKeys.addClientKey(clientKeyUri);
+    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
   }
 
   /**
    * Creates the successor of {@code sourceDirectory}, which stays unchanged. Keys that are not
-   * rotated are copied, except for a client key that is kept elsewhere. Earlier client keys are
-   * copied too, since nothing else decrypts the messages of their time. A new client host needs a
-   * new TLS key, since the certificate names the host.
+   * rotated are copied, except for a client key that is kept elsewhere. Earlier client and
+   * decryption keys are copied too, since nothing else decrypts the messages of their time. A new
+   * client host needs a new TLS key, since the certificate names the host.
    */
   public static Member updateMember(
       Path sourceDirectory,
       MemberProfile profile,
       Set<KeyChange> changes,
+      Path keyDirectory,
+      Crypto crypto)
+      throws IOException {
+    return updateMember(sourceDirectory, profile, changes, null, keyDirectory, crypto);
+  }
+
+  /** Does the same, but an added client key is the PKCS #11 key {@code clientKeyUri}, if given. */
+  public static Member updateMember(
+      Path sourceDirectory,
+      MemberProfile profile,
+      Set<KeyChange> changes,
+      @Nullable String clientKeyUri,
       Path keyDirectory,
       Crypto crypto)
       throws IOException {
@@ -101,24 +132,21 @@ public final class KeyGenerator {
     } else {
       secrets.put(Kind.TLS, readKey(sourceDirectory, Kind.TLS));
     }
-    List<Bytes> clientKeys = new ArrayList<>(source.clientKeys());
-    List<Bytes> previousSecrets = new ArrayList<>(KeyFile.readPreviousClientKeys(sourceDirectory));
-    if (Files.exists(Kind.CLIENT.resolveFile(sourceDirectory))) {
-      secrets.put(Kind.CLIENT, readKey(sourceDirectory, Kind.CLIENT));
+    ClientKeySet clientKeys = new ClientKeySet(crypto.ed25519());
+    clientKeys.copyKeys(source, sourceDirectory);
+    if (changes.contains(KeyChange.ROTATE_DECRYPTION_KEY)) {
+      checkKeyExists(
+          sourceDirectory, source.encryptionKey() == null ? Kind.CLIENT : Kind.DECRYPTION);
+      clientKeys.replaceDecryptionKey();
     }
     if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
-      Checks.checkArgument(
-          secrets.containsKey(Kind.CLIENT),
-          "%s is missing, and nothing else decrypts the member's earlier messages. Copy it there before the rotation; if it is lost, run keygen without --from",
-          Kind.CLIENT.resolveFile(sourceDirectory));
-      previousSecrets.add(secrets.get(Kind.CLIENT));
-      clientKeys.add(generateClientKey(secrets, crypto));
+      checkKeyExists(sourceDirectory, Kind.CLIENT);
+      clientKeys.addClientKey(clientKeyUri);
     }
     if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
-      clientKeys = List.of(clientKeys.getLast());
+      clientKeys.retireEarlierClientKeys();
     }
-    return writeKeyDirectory(
-        keyDirectory, profile, secrets, previousSecrets, certificate, clientKeys, crypto);
+    return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
   }
 
   /** Returns the public key's file in the directory of a governance key. */
@@ -142,9 +170,8 @@ public final class KeyGenerator {
       Path keyDirectory,
       MemberProfile profile,
       Map<Kind, Bytes> secrets,
-      List<Bytes> previousClientSecrets,
       Bytes certificate,
-      List<Bytes> clientKeys,
+      ClientKeySet clientKeys,
       Crypto crypto)
       throws IOException {
     Bytes voteSecret = Objects.requireNonNull(secrets.get(Kind.VOTE));
@@ -162,16 +189,17 @@ public final class KeyGenerator {
                 .createSigner(Objects.requireNonNull(secrets.get(Kind.REPLY)))
                 .getPublicKey(),
             certificate,
-            clientKeys,
+            clientKeys.getClientKeys(),
             profile.accountCount(),
             profile.openingBalance(),
-            profile.governanceKey());
+            profile.governanceKey(),
+            clientKeys.getEncryptionKey());
     MemberDescriptor descriptor = MemberDescriptor.sign(member, voteSigner);
     createEmptyDirectory(keyDirectory);
     for (Map.Entry<Kind, Bytes> secret : secrets.entrySet()) {
       KeyFile.write(secret.getKey().resolveFile(keyDirectory), secret.getKey(), secret.getValue());
     }
-    KeyFile.writePreviousClientKeys(keyDirectory, previousClientSecrets);
+    clientKeys.writeFiles(keyDirectory);
     // This also syncs the names of the keys.
     MemberDescriptorFile.write(resolveDescriptorFile(keyDirectory), descriptor);
     SmallFiles.syncParentDirectory(keyDirectory);
@@ -194,11 +222,11 @@ public final class KeyGenerator {
     return KeyFile.read(kind.resolveFile(keyDirectory), kind);
   }
 
-  /** Adds the secret to {@code secrets}, and returns the public key. */
-  private static Bytes generateClientKey(Map<Kind, Bytes> secrets, Crypto crypto) {
-    Bytes secret = generateSecret();
-    secrets.put(Kind.CLIENT, secret);
-    return crypto.ed25519().createSigner(secret).getPublicKey();
+  private static void checkKeyExists(Path keyDirectory, Kind kind) {
+    Checks.checkArgument(
+        Files.exists(kind.resolveFile(keyDirectory)),
+        "%s is missing, and nothing else decrypts the member's earlier messages. Copy it there before the rotation; if it is lost, run keygen without --from",
+        kind.resolveFile(keyDirectory));
   }
 
   /** Adds the private key to {@code secrets}, and returns the certificate. */
@@ -209,7 +237,7 @@ public final class KeyGenerator {
     return createCertificate(profile, keys);
   }
 
-  private static Bytes generateSecret() {
+  static Bytes generateSecret() {
     byte[] secret = new byte[Signer.SECRET_BYTES];
     RANDOM.nextBytes(secret);
     return Bytes.wrap(secret);

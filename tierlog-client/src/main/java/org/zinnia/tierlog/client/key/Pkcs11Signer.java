@@ -1,0 +1,113 @@
+package org.zinnia.tierlog.client.key;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.SmallFiles;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+
+/**
+ * An Ed25519 key in a hardware security module. While the module fails, {@link #sign} waits and
+ * logs in again, so its callers see a delay and lose no submission.
+ */
+public final class Pkcs11Signer implements Signer {
+  private static final System.Logger LOGGER = System.getLogger(Pkcs11Signer.class.getName());
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final int MAX_PIN_BYTES = 256;
+
+  /** No message of the protocol has this prefix. */
+  private static final Bytes TEST_MESSAGE = Bytes.encodeUtf8("test of a tierlog client key");
+
+  private final Pkcs11Uri uri;
+  private final Pkcs11Module module;
+  private final Bytes publicKey;
+
+  /** Null after a failure. */
+  private @Nullable Login login;
+
+  /** A token locks after a few wrong PINs, so none is tried twice. */
+  private @Nullable String rejectedPin;
+
+  private record Login(Pkcs11Session session, long privateKey, Bytes publicKey) {}
+
+  private Pkcs11Signer(Pkcs11Uri uri) throws IOException {
+    this.uri = uri;
+    this.module = new Pkcs11Module(uri.modulePath());
+    Login first = logIn(null);
+    this.publicKey = first.publicKey();
+    this.login = first;
+  }
+
+  /** Opens {@code pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE}. */
+  public static Pkcs11Signer open(String uri) throws IOException {
+    return new Pkcs11Signer(Pkcs11Uri.parse(uri));
+  }
+
+  @Override
+  public Bytes getPublicKey() {
+    return publicKey;
+  }
+
+  /**
+   * @throws UncheckedIOException if the thread is interrupted while the module fails
+   */
+  @Override
+  public synchronized Bytes sign(Bytes message) {
+    for (Duration delay = Duration.ZERO; ; delay = RETRY_DELAY) {
+      try {
+        if (login == null) {
+          login = logIn(publicKey);
+        }
+        return login.session().signMessage(login.privateKey(), message);
+      } catch (IOException e) {
+        if (login != null) {
+          login.session().close();
+          login = null;
+        }
+        LOGGER.log(System.Logger.Level.WARNING, "cannot sign with the client key, retrying: " + e);
+        try {
+          Thread.sleep(delay);
+        } catch (InterruptedException _) {
+          Thread.currentThread().interrupt();
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+  }
+
+  private Login logIn(@Nullable Bytes expectedKey) throws IOException {
+    String pin = SmallFiles.readText(uri.pinFile(), "PIN file", MAX_PIN_BYTES).strip();
+    Pkcs11Session session = new Pkcs11Session(module, uri.tokenLabel());
+    try {
+      if (pin.equals(rejectedPin) || !session.logIn(pin)) {
+        rejectedPin = pin;
+        throw new IOException(
+            "token \"%s\" has rejected the PIN in %s".formatted(uri.tokenLabel(), uri.pinFile()));
+      }
+      long privateKey = session.findObject(Pkcs11Session.CKO_PRIVATE_KEY, uri.objectLabel());
+      Bytes key = expectedKey == null ? readPublicKey(session) : expectedKey;
+      if (!new NativeEd25519Scheme()
+          .verify(key, TEST_MESSAGE, session.signMessage(privateKey, TEST_MESSAGE))) {
+        throw new IOException(
+            "the private key \"%s\" does not belong to the Ed25519 key %s"
+                .formatted(uri.objectLabel(), key.toHex()));
+      }
+      return new Login(session, privateKey, key);
+    } catch (IOException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  /** Some modules wrap the point in a DER octet string, so the key is its last bytes. */
+  private Bytes readPublicKey(Pkcs11Session session) throws IOException {
+    Bytes point =
+        session.readPoint(session.findObject(Pkcs11Session.CKO_PUBLIC_KEY, uri.objectLabel()));
+    int length = Math.min(point.getLength(), Ed25519Scheme.PUBLIC_KEY_BYTES);
+    return point.slice(point.getLength() - length, length);
+  }
+}
