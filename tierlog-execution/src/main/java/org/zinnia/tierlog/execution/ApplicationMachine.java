@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.execution;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -149,10 +150,8 @@ public final class ApplicationMachine implements StateMachine {
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
     List<Instruction> converted = new ArrayList<>(instructions.size());
-    for (Bytes payload : instructions) {
-      converted.add(
-          new Instruction(
-              firstIndex + converted.size(), member, payload.asByteBuffer().asReadOnlyBuffer()));
+    for (ByteBuffer payload : Bytes.createReadOnlyViews(instructions)) {
+      converted.add(new Instruction(firstIndex + converted.size(), member, payload));
     }
     return callRuntime(current -> current.executeInstructions(converted));
   }

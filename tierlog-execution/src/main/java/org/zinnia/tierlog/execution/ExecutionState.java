@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.execution;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -158,10 +157,7 @@ public final class ExecutionState {
         blockFirstIndex + codes.length);
     streams.recordRun(run);
     logSize = run.getEndIndex();
-    List<Bytes> instructions = new ArrayList<>(run.getInstructionCount());
-    for (int i = run.skippedCount(); i < bundle.getInstructionCount(); i++) {
-      instructions.add(bundle.getInstruction(i));
-    }
+    List<Bytes> instructions = bundle.viewInstructions(run.skippedCount());
     byte[] runCodes =
         machine.executeInstructions(run.firstIndex(), bundle.getStream().member(), instructions);
     System.arraycopy(

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,26 @@ public final class Bytes {
    */
   public ByteBuffer asByteBuffer() {
     return ByteBuffer.wrap(array, offset, length).slice();
+  }
+
+  /**
+   * Returns a read-only view of each of {@code parts}. One that follows a slice of the same array
+   * takes one allocation.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public static ByteBuffer[] createReadOnlyViews(List<Bytes> parts) {
+    ByteBuffer[] views = new ByteBuffer[parts.size()];
+    byte[] lastArray = null;
+    ByteBuffer whole = null;
+    for (int index = 0; index < views.length; index++) {
+      Bytes part = parts.get(index);
+      if (whole == null || part.array != lastArray) {
+        lastArray = part.array;
+        whole = ByteBuffer.wrap(lastArray).asReadOnlyBuffer();
+      }
+      views[index] = whole.slice(part.offset, part.length);
+    }
+    return views;
   }
 
   public void copyTo(byte[] destination, int destinationOffset) {

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.protocol.log;
 
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -140,6 +142,21 @@ public final class Bundle implements Encodable {
 
   public Bytes getInstruction(int index) {
     return encoding.slice(getInstructionOffset(index), getInstructionLength(index));
+  }
+
+  /** Returns the instructions from {@code firstIndex} on, without allocating for each. */
+  public List<Bytes> viewInstructions(int firstIndex) {
+    return new AbstractList<>() {
+      @Override
+      public Bytes get(int index) {
+        return getInstruction(firstIndex + Objects.checkIndex(index, size()));
+      }
+
+      @Override
+      public int size() {
+        return getInstructionCount() - firstIndex;
+      }
+    };
   }
 
   /** Hashes every instruction. */

@@ -53,8 +53,10 @@ public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) imple
 
   public List<FeedEvent> decodeEvents() {
     List<FeedEvent> events = new ArrayList<>();
+    long lastIndex = 0;
     for (Decoder decoder = new Decoder(encodedEvents); decoder.hasRemaining(); ) {
-      events.add(FeedEvent.decode(decoder));
+      events.add(FeedEvent.decode(decoder, lastIndex));
+      lastIndex = Math.max(lastIndex, events.getLast().index());
     }
     return events;
   }

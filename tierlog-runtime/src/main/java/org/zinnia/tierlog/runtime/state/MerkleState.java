@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.runtime.state;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,12 @@ public final class MerkleState {
   private static final int NODE_HEAP_BYTES = 96;
 
   private final PageCache cache = new PageCache();
+
+  /**
+   * Copies that only {@link #cache} has so far. In key order, their paths cost fewer cache misses.
+   */
+  private final List<RowPage> unlinkedPages = new ArrayList<>();
+
   private @Nullable TrieNode root;
 
   /** Continues from {@code snapshot}, which stays unchanged. */
@@ -53,7 +60,7 @@ public final class MerkleState {
     }
     if (page == null) {
       page = RowPage.createEmpty(RowPage.createStem(table, key));
-      root = PageTrie.insertPage(root, page);
+      root = PageTrie.insertPage(linkPages(), page);
       cache.addPage(page);
     } else if (page.isFrozen()) {
       page = copyPage(page);
@@ -63,7 +70,7 @@ public final class MerkleState {
     } else {
       page.removeValue(slot);
       if (page.isEmpty()) {
-        root = PageTrie.removePage(Objects.requireNonNull(root), page.getStem());
+        root = PageTrie.removePage(Objects.requireNonNull(linkPages()), page.getStem());
         cache.replacePage(page, null);
       }
     }
@@ -113,7 +120,7 @@ public final class MerkleState {
     byte[] lastStem = RowPage.createStem(query.getTable(), query.getLastKey());
     List<Row> rows = new ArrayList<>();
     PageTrie.visitPagesFrom(
-        root,
+        linkPages(),
         RowPage.createStem(query.getTable(), query.getFirstKey()),
         page -> {
           page.collectRows(query, maxCount, rows);
@@ -124,6 +131,7 @@ public final class MerkleState {
 
   /** Captures the current rows, at a cost proportional to the pages changed since the last call. */
   public StateSnapshot createSnapshot() {
+    linkPages();
     return new StateSnapshot(root, root == null ? 0 : countMutableBytes(root));
   }
 
@@ -138,9 +146,21 @@ public final class MerkleState {
     };
   }
 
+  /** Brings the trie up to date, and returns its root. */
+  private @Nullable TrieNode linkPages() {
+    if (!unlinkedPages.isEmpty()) {
+      unlinkedPages.sort(Comparator.comparingLong(RowPage::getStemTag));
+      for (RowPage page : unlinkedPages) {
+        root = PageTrie.replacePage(Objects.requireNonNull(root), page);
+      }
+      unlinkedPages.clear();
+    }
+    return root;
+  }
+
   private RowPage copyPage(RowPage frozen) {
     RowPage page = frozen.copy();
-    root = PageTrie.replacePage(Objects.requireNonNull(root), page);
+    unlinkedPages.add(page);
     cache.replacePage(frozen, page);
     return page;
   }
@@ -154,7 +174,7 @@ public final class MerkleState {
   private @Nullable RowPage findPage(Table table, byte[] key) {
     RowPage page = cache.findPage(table, key);
     if (page == null) {
-      page = PageTrie.findPage(root, RowPage.createStem(table, key));
+      page = PageTrie.findPage(linkPages(), RowPage.createStem(table, key));
       if (page != null) {
         cache.addPage(page);
       }

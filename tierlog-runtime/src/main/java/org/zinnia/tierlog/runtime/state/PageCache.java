@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.runtime.state;
 
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Table;
@@ -11,11 +12,15 @@ import org.zinnia.tierlog.protocol.state.RowPage;
  */
 final class PageCache {
   /** Enough for the pages of 10 million rows with consecutive keys. */
-  private static final int INDEX_BITS = 17;
+  private static final int MAX_INDEX_BITS = 17;
 
   private static final int PROBE_COUNT = 4;
 
-  private final @Nullable RowPage[] pages = new RowPage[(1 << INDEX_BITS) + PROBE_COUNT];
+  /** The table grows with the pages, so that it stays in the CPU's cache as long as possible. */
+  private int indexBits = 8;
+
+  private @Nullable RowPage[] pages = new RowPage[(1 << indexBits) + PROBE_COUNT];
+  private int pageCount;
 
   /** The slot and the first cache index of each pending prefetch. */
   private final int[] prefetches = new int[128];
@@ -49,6 +54,12 @@ final class PageCache {
 
   /** Adds a page that is not cached. It may evict another. */
   void addPage(RowPage page) {
+    if (indexBits < MAX_INDEX_BITS && 3 * pageCount > 1 << indexBits) {
+      @Nullable RowPage[] previous = pages;
+      pages = new RowPage[(1 << ++indexBits) + PROBE_COUNT];
+      pageCount = 0;
+      Arrays.stream(previous).filter(Objects::nonNull).forEach(this::addPage);
+    }
     int firstIndex = computeFirstIndex(page.getStemTag());
     if (!replaceEntry(firstIndex, null, page)) {
       pages[firstIndex] = page;
@@ -65,6 +76,7 @@ final class PageCache {
     for (int index = firstIndex; index < firstIndex + PROBE_COUNT; index++) {
       if (Objects.equals(expected, pages[index])) {
         pages[index] = replacement;
+        pageCount += (replacement == null ? 0 : 1) - (expected == null ? 0 : 1);
         return true;
       }
     }
@@ -101,8 +113,8 @@ final class PageCache {
   }
 
   /** Fibonacci hashing, which spreads consecutive stems evenly. */
-  private static int computeFirstIndex(long tag) {
+  private int computeFirstIndex(long tag) {
     return (int)
-        ((Long.rotateRight(tag, Byte.SIZE) * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - INDEX_BITS));
+        ((Long.rotateRight(tag, Byte.SIZE) * 0x9E37_79B9_7F4A_7C15L) >>> (Long.SIZE - indexBits));
   }
 }
