@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot read its archived history"
 
+      - alert: TierlogExecutionStopped
+        expr: tierlog_execution_stopped == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The application has stopped execution on {{ $labels.instance }}"
+
       - alert: TierlogNoCommits
         expr: time() - tierlog_last_commit_timestamp_seconds > 60 and changes(tierlog_committed_height[1m]) == 0
         for: 30s

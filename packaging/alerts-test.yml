@@ -10,6 +10,7 @@ tests:
       - {series: tierlog_serving, values: 1x30}
       - {series: tierlog_backfill_blocks, values: 0x30}
       - {series: tierlog_archive_unreadable, values: 0x30}
+      - {series: tierlog_execution_stopped, values: 0x30}
       - {series: tierlog_last_commit_timestamp_seconds, values: 0+60x30}
       - {series: tierlog_committed_height, values: 600+600x30}
       - {series: tierlog_executed_height, values: 598+600x30}
@@ -51,6 +52,7 @@ tests:
       - {series: tierlog_serving, values: 0x60}
       - {series: tierlog_backfill_blocks, values: 7x60}
       - {series: tierlog_archive_unreadable, values: 1x60}
+      - {series: tierlog_execution_stopped, values: 1x60}
       - {series: tierlog_last_commit_timestamp_seconds, values: 0x60}
       - {series: tierlog_committed_height, values: 600x60}
       - {series: tierlog_executed_height, values: 500x60}
@@ -70,6 +72,7 @@ tests:
           - {labels: '{alertname="TierlogHistoryMissing"}', value: 1}
           - {labels: '{alertname="TierlogBackfillStalled"}', value: 1}
           - {labels: '{alertname="TierlogArchiveUnreadable"}', value: 1}
+          - {labels: '{alertname="TierlogExecutionStopped"}', value: 1}
           - {labels: '{alertname="TierlogNoCommits"}', value: 1}
           - {labels: '{alertname="TierlogLaneStalled"}', value: 1}
           - {labels: '{alertname="TierlogLaneSuspended"}', value: 1}

@@ -31,6 +31,7 @@ final class Offsetting {
 
   /** An account's balance if the first {@code selectedCount} payments of each queue settle. */
   private static final class Position {
+    long account;
     List<QueuePayment> queue = List.of();
     int selectedCount;
     long balance;
@@ -69,18 +70,17 @@ final class Offsetting {
         MAX_CHANGED_ACCOUNTS,
         MAX_PAYMENTS);
     dropPayments();
-    positions.forEach(
-        (account, position) -> {
-          int count = position.selectedCount;
-          if (count > 0) {
-            queues.shortenQueue(
-                account, position.queue.subList(count, position.queue.size()), count);
-            for (QueuePayment payment : position.queue.subList(0, count)) {
-              accounts.settlePayment(payment);
-              queues.markChanged(payment.payee());
-            }
-          }
-        });
+    for (Position position : positions.values()) {
+      int count = position.selectedCount;
+      if (count > 0) {
+        queues.shortenQueue(
+            position.account, position.queue.subList(count, position.queue.size()), count);
+        for (QueuePayment payment : position.queue.subList(0, count)) {
+          accounts.settlePayment(payment);
+          queues.markChanged(payment.payee());
+        }
+      }
+    }
   }
 
   /**
@@ -105,11 +105,17 @@ final class Offsetting {
     }
   }
 
+  /** {@link Long#hashCode} is the exclusive or of the halves, which are both small here. */
+  private static long spreadKey(long key) {
+    return key * 0x9E37_79B9_7F4A_7C15L;
+  }
+
   private Position loadPosition(long account) {
     return positions.computeIfAbsent(
-        account,
+        spreadKey(account),
         _ -> {
           Position position = new Position();
+          position.account = account;
           position.balance = accounts.getBalance(account);
           if (paymentCount < MAX_PAYMENTS) {
             position.queue = queues.listPayments(account);
@@ -123,7 +129,7 @@ final class Offsetting {
 
   private Exposure loadExposure(long pair) {
     return exposures.computeIfAbsent(
-        pair,
+        spreadKey(pair),
         _ -> {
           Exposure exposure = new Exposure();
           exposure.headroom = accounts.getHeadroom(pair);
@@ -159,13 +165,13 @@ final class Offsetting {
 
   /** Drops {@code first} and the later payments of its account, which must not overtake it. */
   private void dropPaymentsFrom(QueuePayment first) {
-    Position position = positions.get(first.payer());
+    Position position = loadPosition(first.payer());
     while (position.selectedCount > 0
         && position.queue.get(position.selectedCount - 1).id() >= first.id()) {
       QueuePayment payment = position.queue.get(--position.selectedCount);
       applyAmount(payment, -payment.amount());
-      uncheckedPositions.add(positions.get(payment.payee()));
-      uncheckedExposures.add(exposures.get(QueuePayment.reversePair(payment.getPair())));
+      uncheckedPositions.add(loadPosition(payment.payee()));
+      uncheckedExposures.add(loadExposure(QueuePayment.reversePair(payment.getPair())));
     }
   }
 }

@@ -7,10 +7,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,12 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
  * second time, so it runs only where the environment variable {@code CI} is set.
  */
 class ClientGuideTest {
-  private static final int TIMEOUT_MINUTES = 10;
 
   /**
    * Prepares the copy. Its launcher runs the production tarball for every command but {@code lab}.
-   * Its Maven has a local repository of its own, and takes other artifacts from the real one where
-   * it can.
    */
   private static final String PRELUDE =
       """
@@ -39,15 +32,6 @@ class ClientGuideTest {
       exec "$ROOT/packaging/bin/tierlog" "\\$@"
       END
       chmod +x tierlog
-      repository="<id>real</id><url>file://$LOCAL_REPOSITORY</url>
-        <releases><checksumPolicy>ignore</checksumPolicy></releases>
-        <snapshots><enabled>false</enabled></snapshots>"
-      echo "<settings><localRepository>$PWD/repository</localRepository><profiles><profile>
-        <id>real</id><repositories><repository>$repository</repository></repositories>
-        <pluginRepositories><pluginRepository>$repository</pluginRepository></pluginRepositories>
-        </profile></profiles><activeProfiles><activeProfile>real</activeProfile></activeProfiles>
-        </settings>" >settings.xml
-      mvn() { command mvn --settings settings.xml "$@"; }
       stop_processes() {
         kill $(jobs -p) 2>/dev/null || true
         [[ ! -d $WORK/lab ]] || ./tierlog lab down --dir "$WORK/lab" >&2
@@ -64,16 +48,14 @@ class ClientGuideTest {
       guide = guide.replaceFirst("(?s)## The Java SDK.*(?=## Stop)", "");
     }
 
-    assertThat(runScript(PRELUDE + extractBlocks(guide, "sh")))
-        .isEqualTo(extractBlocks(guide, "text"));
+    checkGuide(guide);
   }
 
   @Test
   void theCommandsOfTheKeyGuidePrintWhatItShows() throws Exception {
     String guide = readGuide("keys.md");
 
-    assertThat(runScript(PRELUDE + extractBlocks(guide, "sh")))
-        .isEqualTo(extractBlocks(guide, "text"));
+    checkGuide(guide);
   }
 
   private static String readGuide(String name) throws Exception {
@@ -84,50 +66,12 @@ class ClientGuideTest {
     return guide;
   }
 
-  private String runScript(String script) throws IOException, InterruptedException {
-    Path output = directory.resolve("stdout");
-    Path errors = directory.resolve("stderr");
-    ProcessBuilder builder =
-        new ProcessBuilder("bash", "-c", script)
-            .directory(directory.toFile())
-            .redirectOutput(output.toFile())
-            .redirectError(errors.toFile());
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "ROOT",
-                Tarball.ROOT.toString(),
-                "TARBALL",
-                Tarball.getHome().toString(),
-                "TMPDIR",
-                directory.toString(),
-                "LOCAL_REPOSITORY",
-                System.getProperty("localRepository"),
-                "JAVA_HOME",
-                System.getProperty("java.home"),
-                "TIERLOG_JAVA_OPTIONS",
-                Tarball.FAST_START_OPTIONS,
-                "TEST_CLASS_PATH",
-                System.getProperty("java.class.path")));
-    Process process = builder.start();
-    if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
-      process.descendants().forEach(ProcessHandle::destroy);
-      process.destroy();
-    }
-    assertThat(process.waitFor())
-        .as("exit code after:%n%s%s", Files.readString(output), Files.readString(errors))
-        .isZero();
-    // Maven 3.8 writes a colour reset even in batch mode.
-    return Files.readString(output).replace("\u001b[0m", "");
-  }
-
-  private static String extractBlocks(String markdown, String language) {
-    return Pattern.compile("(?s)```" + language + "\n(.*?)```")
-        .matcher(markdown)
-        .results()
-        .map(match -> match.group(1))
-        .collect(Collectors.joining());
+  private void checkGuide(String guide) throws Exception {
+    assertThat(
+            GuideScript.runScript(
+                directory,
+                GuideScript.MAVEN_PRELUDE + PRELUDE + GuideScript.extractBlocks(guide, "sh")))
+        .isEqualTo(GuideScript.extractBlocks(guide, "text"));
   }
 
   private static int findFreePort() throws IOException {

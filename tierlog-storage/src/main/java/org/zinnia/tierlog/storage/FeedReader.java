@@ -113,6 +113,13 @@ final class FeedReader implements EventStore.Reader {
   }
 
   private HistoryUnavailableException describeMissingBatch(long number) {
-    return new HistoryUnavailableException("event batch " + number + " of member " + member);
+    // A reader whose position has been pruned learns from where it can continue.
+    long oldestBatch =
+        files.stream()
+            .flatMap(file -> findEntry(new GroupId(file, 0)).stream())
+            .mapToLong(EventFile.Entry::firstBatch)
+            .findFirst()
+            .orElse(feed.leafCount());
+    return HistoryUnavailableException.createForEvents(member, number, oldestBatch);
   }
 }

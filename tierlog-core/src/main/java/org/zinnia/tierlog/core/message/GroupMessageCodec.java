@@ -81,7 +81,7 @@ final class GroupMessageCodec {
 
     void writeStatus(PeerMessage.Status status, Encoder out) {
       List<LaneStatus> lanes = status.lanes();
-      out.write(status.engine()).writeLong(status.executedHeight());
+      out.write(status.engine()).writeLong(status.executedHeight()).writeInt(status.digestTag());
       out.writeList(
           IntStream.range(0, lanes.size()).boxed().toList(),
           (_, lane) ->
@@ -92,9 +92,10 @@ final class GroupMessageCodec {
     PeerMessage.Status readStatus(Decoder in) {
       EngineId engine = EngineId.decode(in);
       long executedHeight = in.readLong();
+      int digestTag = in.readInt();
       Iterator<Integer> laneIndexes = IntStream.range(0, Limits.MAX_COMMITTEES).iterator();
       previous = in.readList(Limits.MAX_COMMITTEES, _ -> readLane(in, laneIndexes.next()));
-      return new PeerMessage.Status(engine, executedHeight, previous);
+      return new PeerMessage.Status(engine, executedHeight, digestTag, previous);
     }
 
     private LaneStatus readLane(Decoder in, int lane) {

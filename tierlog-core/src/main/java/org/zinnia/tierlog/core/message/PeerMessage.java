@@ -391,8 +391,11 @@ public sealed interface PeerMessage extends Encodable {
   /**
    * To tier 2's leader, which chooses cuts that a quorum can vote for at once. Unsigned, and only a
    * hint.
+   *
+   * @param digestTag 32 bits of the state digest at {@code executedHeight}, or 0 for no claim
    */
-  record Status(EngineId engine, long executedHeight, List<LaneStatus> lanes) implements Scoped {}
+  record Status(EngineId engine, long executedHeight, int digestTag, List<LaneStatus> lanes)
+      implements Scoped {}
 
   /**
    * A proposal or commit announcement of tier 2, which {@code leader} sends to {@code hub} and the

@@ -276,12 +276,18 @@ public final class PeerMessageCodec {
   }
 
   static void writeStatus(Status status, Encoder out) {
-    out.write(status.engine()).writeLong(status.executedHeight()).writeList(status.lanes());
+    out.write(status.engine())
+        .writeLong(status.executedHeight())
+        .writeInt(status.digestTag())
+        .writeList(status.lanes());
   }
 
   static Status readStatus(Decoder in) {
     return new Status(
-        EngineId.decode(in), in.readLong(), in.readList(Limits.MAX_COMMITTEES, LaneStatus::decode));
+        EngineId.decode(in),
+        in.readLong(),
+        in.readInt(),
+        in.readList(Limits.MAX_COMMITTEES, LaneStatus::decode));
   }
 
   private static Encoder writeBatchPrefix(BatchDelivery m, Encoder out) {

@@ -17,6 +17,14 @@ public sealed class HistoryUnavailableException extends RuntimeException
     super(subject + detail);
   }
 
+  public static HistoryUnavailableException createForEvents(
+      int member, long batch, long oldestBatch) {
+    return new HistoryUnavailableException(
+        "this replica lacks ",
+        "event batch %d of member %d; its batches start at %d"
+            .formatted(batch, member, oldestBatch));
+  }
+
   public static HistoryUnavailableException createForArchive(String cause) {
     return new HistoryUnavailableException("this replica cannot read its archive: ", cause);
   }

@@ -136,7 +136,7 @@ class MessageReaderTest {
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
           new PeerMessage.Status(
-              TOP_LAYER, 4, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
+              TOP_LAYER, 4, 0, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
           new BundleForward(LANE, BundleForward.Route.ESCALATED, bundle.getBundle()),
           new PeerMessage.StreamProbe(LANE, STREAM, 7),
           new BundleRefusal(LANE, STREAM, 7, true),
@@ -219,7 +219,7 @@ class MessageReaderTest {
             new BatchDelivery(block, null, false, Bytes.EMPTY),
             new BlockRequest(LANE, 0, ref),
             new BlockResponse(TOP_LAYER, List.of(batch), null),
-            new PeerMessage.Status(TOP_LAYER, 0, List.of()),
+            new PeerMessage.Status(TOP_LAYER, 0, 0, List.of()),
             new PeerMessage.RelayPause(TOP_LAYER, true),
             new PeerMessage.RelayPause(new EngineId(0, 2), true))
         .forEach(message -> assertMalformed(message, "is not valid for"));

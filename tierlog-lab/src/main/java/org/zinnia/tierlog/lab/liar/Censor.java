@@ -91,7 +91,8 @@ final class Censor extends Behavior {
         .filter(lane -> lane < lanes.size())
         .forEach(lane -> lanes.set(lane, new LaneStatus(NO_BATCH, NO_BATCH)));
     context.reportDeviation(Deviation.CENSORED_LANE);
-    return new PeerMessage.Status(status.engine(), status.executedHeight(), lanes);
+    return new PeerMessage.Status(
+        status.engine(), status.executedHeight(), status.digestTag(), lanes);
   }
 
   private boolean countAndCheckVictim(VerifiedBundle bundle) {

@@ -49,7 +49,8 @@ final class DataWithholder extends Behavior {
       case PeerMessage.Status status -> {
         List<LaneStatus> lanes =
             Collections.nCopies(status.lanes().size(), new LaneStatus(CLAIMED_TIP, CLAIMED_TIP));
-        next.multicast(members, new PeerMessage.Status(status.engine(), Limits.MAX_COUNTER, lanes));
+        next.multicast(
+            members, new PeerMessage.Status(status.engine(), Limits.MAX_COUNTER, 0, lanes));
         context.reportDeviation(Deviation.FALSE_STATUS);
       }
       case PeerMessage.BatchDelivery _,

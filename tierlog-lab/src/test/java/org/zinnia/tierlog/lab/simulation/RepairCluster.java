@@ -502,7 +502,14 @@ final class RepairCluster {
     run.waitUntil(
         () ->
             machine.getStatus().missingBlockCount() == 0
-                && machine.getStatus().executedHeight() >= lastHeight,
+                && machine.getStatus().executedHeight() >= lastHeight
+                // Outcomes are stored, and served, from the block that certifies them on.
+                && machine
+                        .getLog()
+                        .readBlock(machine.getStatus().executedHeight())
+                        .getCheckpoint()
+                        .executedHeight()
+                    >= lastHeight,
         machine + " is ready");
     assertThat(readItems(machine)).hasSize((int) (2 * logSize)).isEqualTo(expected);
     ProofBuilder proofs =

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.application.Application;
@@ -17,6 +18,7 @@ import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
 import org.zinnia.tierlog.lab.simulation.invariant.StatesAgree;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Limits;
@@ -124,5 +126,31 @@ class RetroactiveUpgradeTest {
       }
     }
     assertThat(codes).contains(0L, 102L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void replacesAnApplicationOnWhichNoTwoReplicasAgree(long seed) {
+    SnapshotCluster run =
+        new SnapshotCluster(
+            SnapshotCluster.createSpec(4, 1, 32 << 20),
+            seed,
+            invariant ->
+                !(invariant instanceof StatesAgree || invariant instanceof NoFalseAccusation));
+    Genesis genesis = run.cluster.getEpoch(0).getGenesis();
+    AtomicInteger lastCode = new AtomicInteger(110);
+    run.cluster.setLedgerDecorator(
+        _ ->
+            new SettlementLedger(
+                genesis,
+                hash -> _ -> new Version(hash.word0() == 101 ? lastCode.incrementAndGet() : 102)));
+    run.commitBlocks(40);
+    upgradeTo(run, 101);
+    run.commitBlocks(80);
+
+    upgradeTo(run, 102);
+
+    run.commitBlocks(SnapshotCluster.LAG_BLOCKS);
+    run.checkEquivalence(run.getMachine(1), run.getMachine(0));
   }
 }

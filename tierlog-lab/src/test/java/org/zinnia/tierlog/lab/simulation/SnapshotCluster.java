@@ -131,7 +131,7 @@ final class SnapshotCluster {
   }
 
   /** Keeps a replica that is far behind from replaying, which may finish before any snapshot. */
-  private ServerHooks createReplayFilter() {
+  ServerHooks createReplayFilter() {
     return new ServerHooks() {
       @Override
       public Network decorateNetwork(Network network) {

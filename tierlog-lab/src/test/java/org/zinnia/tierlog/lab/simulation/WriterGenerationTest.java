@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -106,6 +107,14 @@ class WriterGenerationTest {
 
   private ServerHooks createHooks(int member) {
     return new ServerHooks() {
+      // Replay may otherwise finish before any snapshot.
+      @Override
+      public Network decorateNetwork(Network network) {
+        return (members, message) ->
+            (run == null ? network : run.createReplayFilter().decorateNetwork(network))
+                .multicast(members, message);
+      }
+
       @Override
       public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
         submissions.removeAll(member).forEach(replica::submit);

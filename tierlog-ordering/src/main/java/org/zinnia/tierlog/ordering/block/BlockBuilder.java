@@ -163,7 +163,8 @@ final class BlockBuilder {
    */
   private Map.Entry<Long, Hash> selectState(HeldBlock parent) {
     Checkpoint previous = parent.checkpoint();
-    Map.Entry<Long, Hash> state = executedStates.findAtOrBelow(statuses.getQuorumExecutedHeight());
+    Map.Entry<Long, Hash> state =
+        executedStates.findAtOrBelow(statuses.getQuorumExecutedHeight(executedStates));
     return state != null && state.getKey() > previous.executedHeight()
         ? state
         : Map.entry(previous.executedHeight(), previous.stateDigest());

@@ -72,6 +72,16 @@ public final class ExecutedStates {
     return digestsByHeight.get(height);
   }
 
+  /** Returns 0 if the digest is unknown or already certified. */
+  int getDigestTag(long height) {
+    return (int) digestsByHeight.getOrDefault(height, Hash.ZERO).word0();
+  }
+
+  boolean contradictsTag(long height, int tag) {
+    int ownTag = getDigestTag(height);
+    return tag != 0 && ownTag != 0 && tag != ownTag;
+  }
+
   /** Returns the latest height and digest at or below {@code height}. */
   Map.@Nullable Entry<Long, Hash> findAtOrBelow(long height) {
     return digestsByHeight.floorEntry(height);

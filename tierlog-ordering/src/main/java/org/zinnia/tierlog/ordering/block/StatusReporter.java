@@ -70,6 +70,7 @@ final class StatusReporter {
         new PeerMessage.Status(
             epoch.getValidators().getEngine(),
             executedStates.getExecutedHeight(),
+            executedStates.getDigestTag(executedStates.getExecutedHeight()),
             getLaneStatuses());
     link.sendAnswer(reported);
     // Votes are cast early in a long interval, so the next block would otherwise be cut from

@@ -81,6 +81,7 @@ final class StatusTable {
     return new PeerMessage.Status(
         status.engine(),
         status.executedHeight(),
+        status.digestTag(),
         status.lanes().stream()
             .map(lane -> internedLanes.computeIfAbsent(lane, _ -> lane))
             .toList());
@@ -104,9 +105,21 @@ final class StatusTable {
     return getQuorumValue(getHeldHeights(lane, chain, tip));
   }
 
-  /** Returns the height that a quorum has executed. */
-  long getQuorumExecutedHeight() {
-    return getQuorumValue(mapStatuses(latest -> latest.getFirst().executedHeight()));
+  /**
+   * Returns the height that a quorum has executed, without the replicas that report another state
+   * than {@code own}. They would reject every block, so a non-deterministic application could never
+   * be replaced.
+   */
+  long getQuorumExecutedHeight(ExecutedStates own) {
+    return getQuorumValue(
+        mapStatuses(
+            latest ->
+                latest.stream()
+                        .anyMatch(
+                            status ->
+                                own.contradictsTag(status.executedHeight(), status.digestTag()))
+                    ? 0
+                    : latest.getFirst().executedHeight()));
   }
 
   /**

@@ -47,7 +47,7 @@ class StatusTableTest {
     ValidatorSet validators = cluster.getEpoch().getValidators();
     PeerMessage.Status status =
         new PeerMessage.Status(
-            validators.getEngine(), 0, List.of(voter.lanes.getFirst().getStatus()));
+            validators.getEngine(), 0, 0, List.of(voter.lanes.getFirst().getStatus()));
     validators.getMembers().forEach(member -> table.update(member, status));
   }
 
@@ -61,6 +61,7 @@ class StatusTableTest {
         () ->
             new PeerMessage.Status(
                 cluster.getEpoch().getValidators().getEngine(),
+                0,
                 0,
                 List.of(
                     new LaneStatus(new ProposalRef(1, Hash.ZERO), new ProposalRef(2, Hash.ZERO))));
