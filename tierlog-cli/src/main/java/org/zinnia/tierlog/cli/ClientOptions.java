@@ -6,7 +6,7 @@ import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -28,7 +28,7 @@ final class ClientOptions extends MemberOptions {
   }
 
   ClientBuilder newClient(ClientContext context) throws IOException {
-    Checks.checkRange("--member", member, 0, Limits.MAX_MEMBERS - 1);
+    Checks.checkRange("--member", member, 0, NodeIds.MAX_ID);
     epochOptions.bootstrapEpochs(context.getEpochs());
     Signer key = ClientKeys.openSigner(resolveKeyFile());
     return context.newClient(member, key, timeoutS * 1000L);

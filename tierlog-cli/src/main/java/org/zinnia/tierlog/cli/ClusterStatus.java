@@ -35,7 +35,8 @@ record ClusterStatus(
     int spareCount,
     List<Lane> lanes,
     List<Replica> replicas,
-    List<Learner> learners) {
+    List<Learner> learners,
+    List<Observer> observers) {
   /** The same limit as that of a replica's readiness check. */
   private static final long MAX_LAG_MS = HealthChecks.MAX_COMMIT_AGE_MS;
 
@@ -86,8 +87,27 @@ record ClusterStatus(
    */
   record Learner(int member, String name, String state, @Nullable Long height) {}
 
+  /**
+   * A standby or an observer of the caller. {@code state} is following, backfilling, behind,
+   * syncing or unreachable.
+   *
+   * @param source the id of the node that feeds it
+   */
+  record Observer(
+      int id,
+      String name,
+      String state,
+      @Nullable Long height,
+      @Nullable Long lagMs,
+      @Nullable Integer source) {}
+
   /** Summarises {@code answers}, which are keyed by member. */
   static ClusterStatus create(Epoch epoch, Map<Integer, Answer> answers) {
+    return create(epoch, answers, List.of());
+  }
+
+  static ClusterStatus create(
+      Epoch epoch, Map<Integer, Answer> answers, List<Integer> observerIds) {
     ValidatorSet validators = epoch.getValidators();
     Reports<Answer> reports = Reports.collect(validators, answers);
     // Relative to this, the offset between the leader's clock and the local one cancels out.
@@ -125,7 +145,38 @@ record ClusterStatus(
         epoch.getConfiguration().listActiveMembers().stream()
             .filter(epoch.getConfiguration()::isLearner)
             .map(member -> describeLearner(epoch, member, answers.get(member)))
+            .toList(),
+        observerIds.stream()
+            .map(id -> describeObserver(epoch, id, answers.get(id), clockOffsetMs))
             .toList());
+  }
+
+  private static Observer describeObserver(
+      Epoch epoch, int id, @Nullable Answer answer, @Nullable Long clockOffsetMs) {
+    String name = epoch.getMember(id).name();
+    if (answer == null) {
+      return new Observer(id, name, "unreachable", null, null, null);
+    }
+
+    GetStatusResponse response = answer.response();
+    long height = answer.checkpoint().height();
+    long lagMs = computeLagMs(answer, clockOffsetMs);
+    String state = "following";
+    if (!response.getLifecycle().equals("learner")) {
+      state = "syncing";
+    } else if (lagMs > MAX_LAG_MS) {
+      state = "behind";
+    } else if (response.getMissingBlockCount() > 0) {
+      state = BACKFILLING;
+    }
+    return new Observer(
+        id, name, state, height, height == 0 ? null : lagMs, response.getFeedSource());
+  }
+
+  private static long computeLagMs(Answer answer, @Nullable Long clockOffsetMs) {
+    return Math.max(
+        answer.response().getCommitAgeMs(),
+        clockOffsetMs == null ? 0 : clockOffsetMs - getClockOffsetMs(answer));
   }
 
   private static Learner describeLearner(Epoch epoch, int member, @Nullable Answer answer) {
@@ -150,7 +201,8 @@ record ClusterStatus(
         spareCount,
         lanes,
         replicas,
-        learners);
+        learners,
+        observers);
   }
 
   private static long getClockOffsetMs(Answer answer) {
@@ -175,10 +227,7 @@ record ClusterStatus(
     }
     GetStatusResponse response = answer.response();
     long height = answer.checkpoint().height();
-    long lagMs =
-        Math.max(
-            response.getCommitAgeMs(),
-            clockOffsetMs == null ? 0 : clockOffsetMs - getClockOffsetMs(answer));
+    long lagMs = computeLagMs(answer, clockOffsetMs);
     String state = ACTIVE;
     if (!response.getActive()) {
       state = "recovering";

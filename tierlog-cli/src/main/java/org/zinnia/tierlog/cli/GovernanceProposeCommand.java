@@ -68,6 +68,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   @Option(names = "--remove-member", paramLabel = "M", description = "Remove a member. Repeatable.")
   Set<Integer> removedMembers = new TreeSet<>();
 
+  @Mixin ObserverChangeOptions observerOptions = new ObserverChangeOptions();
+
   @Option(
       names = "--committees",
       paramLabel = "K",
@@ -159,7 +161,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     ProposalFile content =
         new ProposalFile(
             epoch.getClusterId(),
-            proposal,
+            proposal.withObserverChanges(observerOptions.readChanges(epoch)),
             epochs.getBoundaries(epoch.getNumber()).stream()
                 .map(OrderCertificate::toBytes)
                 .toList());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -54,7 +56,20 @@ final class GovernanceShowCommand implements Callable<Integer> {
       Map<String, Object> parameters,
       @Nullable String applicationJarSha256,
       Map<String, String> applicationSettings,
-      List<MemberRow> members) {}
+      List<MemberRow> members,
+      List<ObserverRow> observers) {}
+
+  /**
+   * A secondary site or an observer. {@code state} is {@code standby}, {@code voting} or {@code
+   * observer}.
+   */
+  record ObserverRow(
+      int id,
+      String state,
+      String name,
+      String peerAddress,
+      String clientAddress,
+      String fingerprint) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();
   @Mixin EpochOptions epochOptions = new EpochOptions();
@@ -92,15 +107,18 @@ final class GovernanceShowCommand implements Callable<Integer> {
             epoch.getConfiguration().application().settings(),
             IntStream.range(0, epoch.getMembers().size())
                 .mapToObj(id -> createRow(epoch, id))
+                .toList(),
+            epoch.getConfiguration().observers().listIds().stream()
+                .map(id -> createObserverRow(epoch.getConfiguration(), id))
                 .toList());
-    output.printResult(result, () -> formatResult(result));
+    output.printResult(result, () -> formatResult(result) + formatObservers(result.observers()));
     EpochOptions.checkConfirmed(isConfirmed);
     return ExitCodes.SUCCESS;
   }
 
   private static MemberRow createRow(Epoch epoch, int id) {
     Configuration configuration = epoch.getConfiguration();
-    Member member = configuration.getMember(id);
+    Member member = configuration.memberships().get(id).member();
     String state =
         switch (configuration.memberships().get(id).role()) {
           case LEARNER -> "learner";
@@ -152,5 +170,33 @@ final class GovernanceShowCommand implements Callable<Integer> {
                             row.hasGovernanceKey() ? "" : "  no governance key"))
             .map(PrintableText::escapeLine)
             .collect(Collectors.joining("\n"));
+  }
+
+  private static ObserverRow createObserverRow(Configuration configuration, int id) {
+    Member site = Objects.requireNonNull(configuration.findSite(id));
+    String siteState = configuration.getNodeId(id) == id ? "standby" : "voting";
+    return new ObserverRow(
+        id,
+        NodeIds.isStandby(id) ? siteState : "observer",
+        site.name(),
+        site.peerAddress().toString(),
+        site.clientAddress().toString(),
+        MemberDescriptor.computeFingerprint(site).toHex());
+  }
+
+  private static String formatObservers(List<ObserverRow> observers) {
+    return observers.stream()
+        .map(
+            row ->
+                "%n%4d  %-8s %s  %s  peers %s  clients %s%s"
+                    .formatted(
+                        row.id(),
+                        row.state(),
+                        row.fingerprint().substring(0, 16),
+                        row.name(),
+                        row.peerAddress(),
+                        row.clientAddress(),
+                        NodeIds.isStandby(row.id()) ? "  " + NodeIds.formatSite(row.id()) : ""))
+        .collect(Collectors.joining());
   }
 }

@@ -91,6 +91,11 @@ final class KeygenCommand implements Callable<Integer> {
   @Nullable Long openingBalance;
 
   @Option(
+      names = "--observer",
+      description = "Create the keys of an observer or a secondary site, which has no accounts.")
+  boolean isObserver;
+
+  @Option(
       names = "--governance-key",
       paramLabel = "FILE",
       description =
@@ -123,6 +128,14 @@ final class KeygenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Checks.checkArgument(
+        !isObserver
+            || (accountCount == null
+                && openingBalance == null
+                && governanceKeyFile == null
+                && sourceDirectory == null),
+        "--observer excludes --accounts, --opening-balance, --governance-key and --from");
+
     Crypto crypto = Crypto.createNative();
     Member member;
     if (sourceDirectory == null) {
@@ -168,7 +181,7 @@ final class KeygenCommand implements Callable<Integer> {
         region,
         peerAddress,
         clientAddress,
-        requireNonNullElse(accountCount, DEFAULT_ACCOUNT_COUNT),
+        requireNonNullElse(accountCount, isObserver ? 0 : DEFAULT_ACCOUNT_COUNT),
         requireNonNullElse(openingBalance, 0L),
         readGovernanceKey(null));
   }

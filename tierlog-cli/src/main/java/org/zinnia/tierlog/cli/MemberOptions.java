@@ -14,7 +14,7 @@ abstract class MemberOptions {
       names = "--member",
       required = true,
       paramLabel = "M",
-      description = "The member to act as.")
+      description = "The member to act as, or the observer whose key reads.")
   int member;
 
   @Option(

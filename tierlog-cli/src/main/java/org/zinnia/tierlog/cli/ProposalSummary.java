@@ -18,6 +18,8 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -67,10 +69,13 @@ record ProposalSummary(
                   MemberDescriptor.computeFingerprint(change.member()).toHex()));
       listDifferences(
           "  ",
-          isNew ? Map.of() : describeMember(current.getMember(change.id())),
+          isNew ? Map.of() : describeMember(current.memberships().get(change.id()).member()),
           describeMember(change.member()),
           changes);
     }
+    proposal
+        .listObserverChanges()
+        .forEach(change -> describeObserverChange(change, current, changes));
     for (int id : proposal.removedMembers()) {
       changes.add("remove member %d, %s".formatted(id, formatValue(current.getMember(id).name())));
     }
@@ -120,8 +125,38 @@ record ProposalSummary(
     return Map.of("application", application.formatJar());
   }
 
+  private static void describeObserverChange(
+      ObserverChange change, Configuration current, List<String> lines) {
+    String subject = NodeIds.formatSite(change.id());
+    Member previous = current.findSite(change.id());
+    Member description = change.description();
+    if (description == null) {
+      lines.add(
+          "remove "
+              + subject
+              + (NodeIds.isStandby(change.id()) ? ", so that its primary site votes" : ""));
+      return;
+    }
+
+    lines.add(
+        "%s %s, which reads the whole log, with fingerprint %s"
+            .formatted(
+                previous == null ? "add" : "update",
+                subject,
+                MemberDescriptor.computeFingerprint(description).toHex()));
+    listDifferences(
+        "  ",
+        previous == null ? Map.of() : describeMember(previous),
+        describeMember(description),
+        lines);
+  }
+
+  /** Lists both sites of each member, since either may vote. */
   private static List<Member> listCurrentMembers(Configuration configuration) {
-    return configuration.listActiveMembers().stream().map(configuration::getMember).toList();
+    return configuration.listNodes().stream()
+        .filter(id -> !NodeIds.isObserver(id) || NodeIds.isStandby(id))
+        .map(configuration::findSite)
+        .toList();
   }
 
   String formatText() {

@@ -7,12 +7,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
@@ -56,12 +58,18 @@ final class StatusCommand implements Callable<Integer> {
       Epoch askedEpoch = epochs.getLatestEpoch();
       Map<Integer, ClusterStatus.Answer> answers =
           fetchAnswers(
-              client, askedEpoch.getConfiguration().listActiveMembers(), clientOptions.timeoutS);
+              client,
+              Stream.concat(
+                      askedEpoch.getConfiguration().listActiveMembers().stream(),
+                      listOwnObservers(askedEpoch).stream())
+                  .toList(),
+              clientOptions.timeoutS);
       if (answers.values().stream()
           .anyMatch(answer -> answer.response().getEpoch() > askedEpoch.getNumber())) {
         BoundaryFetcher.fetchLatest(epochs);
       }
-      ClusterStatus reported = ClusterStatus.create(epochs.getLatestEpoch(), answers);
+      Epoch latest = epochs.getLatestEpoch();
+      ClusterStatus reported = ClusterStatus.create(latest, answers, listOwnObservers(latest));
       status =
           reported.spareCount() < 0
               ? reported
@@ -71,7 +79,12 @@ final class StatusCommand implements Callable<Integer> {
                   .exceptionally(_ -> reported)
                   .join();
     }
-    output.printResult(status, () -> formatStatus(status) + formatLearners(status.learners()));
+    output.printResult(
+        status,
+        () ->
+            formatStatus(status)
+                + formatLearners(status.learners())
+                + formatObservers(status.observers()));
     return status.height() != null ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
 
@@ -177,6 +190,22 @@ final class StatusCommand implements Callable<Integer> {
         learner ->
             table.addRow(learner.member(), learner.name(), learner.state(), learner.height()));
     return learners.isEmpty() ? "" : "\n" + table.formatText();
+  }
+
+  /** Another bank's observers need not be reachable. */
+  private List<Integer> listOwnObservers(Epoch epoch) {
+    return epoch.getConfiguration().observers().listIds().stream()
+        .filter(id -> NodeIds.getOwner(id) == NodeIds.getOwner(clientOptions.member))
+        .toList();
+  }
+
+  private static String formatObservers(List<ClusterStatus.Observer> observers) {
+    Table table = new Table("observer", "name", "state", "height", "lag_ms", "source");
+    observers.forEach(
+        row ->
+            table.addRow(
+                row.id(), row.name(), row.state(), row.height(), row.lagMs(), row.source()));
+    return observers.isEmpty() ? "" : "\n" + table.formatText();
   }
 
   private static String formatValue(String format, @Nullable Number value) {

@@ -43,6 +43,7 @@ public final class Tierlog {
           ArchiveCommand.class,
           GatewayCommand.class,
           GovernanceCommand.class,
+          ObserverCommand.class,
           RecoveryCommand.class,
           PlanCommand.class);
 

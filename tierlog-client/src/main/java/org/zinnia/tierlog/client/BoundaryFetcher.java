@@ -254,7 +254,8 @@ public final class BoundaryFetcher {
     }
   }
 
-  static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
+  /** Opens a channel to a replica whose TLS certificate passes {@code isTrusted}. */
+  public static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
     ChannelCredentials credentials =
         TlsChannelCredentials.newBuilder().trustManager(new PinnedTrustManager(isTrusted)).build();
     return Grpc.newChannelBuilderForAddress(address.host(), address.port(), credentials)

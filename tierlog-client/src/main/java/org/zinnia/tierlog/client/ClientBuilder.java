@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -85,7 +86,8 @@ public final class ClientBuilder {
    * call, and knows where each of its streams continues. That takes one commit of the log.
    */
   public CompletableFuture<TierlogClient> connect() {
-    return createClient().start(streamSelector);
+    return createClient()
+        .start(NodeIds.isObserver(credentials.member()) ? List::of : streamSelector);
   }
 
   /**

@@ -21,6 +21,7 @@ import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -91,14 +92,16 @@ public final class ClientContext implements AutoCloseable {
       LockSupport.parkNanos(DISCOVERY_PAUSE.toNanos());
     }
     Configuration configuration = getConfiguration();
-    configuration.checkActive(member);
+    if (!NodeIds.isObserver(member)) {
+      configuration.checkActive(member);
+    }
     int keyIndex = indexFinder.applyAsInt(configuration);
     Checks.checkArgument(
         keyIndex >= 0,
-        "configuration %d does not list key %s as a client key of member %d",
+        "configuration %d does not list key %s as a client key of %s",
         configuration.number(),
         clientKey.getPublicKey(),
-        member);
+        NodeIds.formatNode(member));
     Hash clusterId = verifier.getEpochs().getLatestEpoch().getClusterId();
     return new ClientBuilder(this, new Credentials(clusterId, member, keyIndex, clientKey))
         .setReadTimeoutMs(readTimeoutMs);
@@ -157,7 +160,7 @@ public final class ClientContext implements AutoCloseable {
           () -> {
             try {
               Configuration configuration = getConfiguration();
-              if (replica < configuration.memberships().size()) {
+              if (configuration.findSite(replica) != null) {
                 BoundaryFetcher.fetchBoundaries(
                     getEpochs(), configuration.getMember(replica).clientAddress());
               }

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -196,12 +197,15 @@ final class ClusterAccess {
     handleResult(
         fetchStatus(replica, timeoutMs),
         status -> {
-          if (status.getActive()
+          boolean isServing =
+              status.getActive()
+                  || (NodeIds.isObserver(replica) && status.getLifecycle().equals("learner"));
+          if (isServing
               && WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).logSize()
                   >= minLogSize) {
             onHealthy.accept(status);
           } else {
-            String cause = status.getActive() ? "behind log size " + minLogSize : "not active";
+            String cause = isServing ? "behind log size " + minLogSize : "not active";
             recordFailure(replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, cause));
           }
         },

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
@@ -38,6 +39,7 @@ final class ReplicaConnections {
   private final EventLoop loop;
   private final Map<ChannelKey, ManagedChannel> channels = new HashMap<>();
   private final Map<Integer, ClientToken> tokens = new HashMap<>();
+  private final Map<Integer, Member> descriptions = new HashMap<>();
   private boolean isClosed;
 
   ReplicaConnections(
@@ -134,10 +136,14 @@ final class ReplicaConnections {
   private <Q, R> ClientCall<Q, R> createCall(
       int replica, MethodDescriptor<Q, R> method, CallOptions options) {
     Configuration configuration = context.getConfiguration();
-    if (replica >= configuration.memberships().size()) {
+    if (NodeIds.isObserver(replica) && !configuration.hasNode(replica)) {
+      return new UnreachableCall<>("observer " + replica + " has been revoked", loop);
+    }
+    if (configuration.findSite(replica) == null) {
       return new UnreachableCall<>("a recovery plan has discarded member " + replica, loop);
     }
     Member member = configuration.getMember(replica);
+    closeIfMoved(replica, member);
     ManagedChannel channel =
         channels.computeIfAbsent(
             new ChannelKey(replica, method.equals(LogGrpc.getFollowMethod())),
@@ -146,6 +152,21 @@ final class ReplicaConnections {
         ? new UnreachableCall<>(
             "the client address " + member.clientAddress() + " has no valid host name", loop)
         : channel.newCall(method, options);
+  }
+
+  /**
+   * Ends the calls to a replica that has another address or certificate, as after a site switch.
+   */
+  private void closeIfMoved(int replica, Member member) {
+    Member previous = descriptions.put(replica, member);
+    if (previous != null
+        && !(previous.clientAddress().equals(member.clientAddress())
+            && previous.tlsCertificate().equals(member.tlsCertificate()))) {
+      ManagedChannel channel = channels.remove(replica);
+      if (channel != null) {
+        channel.shutdownNow();
+      }
+    }
   }
 
   private ManagedChannel openChannel(int replica, Member member) {

@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -460,7 +461,7 @@ public final class TierlogClient implements AutoCloseable {
    * Makes reads, and followers from their next page on, prefer {@code replica} to the member's own.
    */
   public void setReadReplica(int replica) {
-    checkMember("replica", replica);
+    checkReplica(replica);
     cluster.getExecutor().execute(() -> reader.getRoute().setPreferred(replica));
   }
 
@@ -497,14 +498,14 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Asks one replica, once, for its own view of the cluster. Nothing proves the answer. */
   public CompletableFuture<GetStatusResponse> fetchReplicaStatus(int replica, long timeoutMs) {
-    checkMember("replica", replica);
+    checkReplica(replica);
     return runOnLoop(() -> cluster.fetchStatus(replica, timeoutMs));
   }
 
   /** Calls {@code Recover} on one replica, once. The answer is not verified. */
   public CompletableFuture<RecoverResponse> recoverReplica(
       int replica, RecoverRequest request, long timeoutMs) {
-    checkMember("replica", replica);
+    checkReplica(replica);
     return runOnLoop(
         () ->
             cluster
@@ -515,7 +516,7 @@ public final class TierlogClient implements AutoCloseable {
   /** Asks one replica, once, for whole blocks. The answer is not verified; an audit does that. */
   public CompletableFuture<ReadBlocksResponse> fetchReplicaBlocks(
       int replica, ReadBlocksRequest request, long timeoutMs) {
-    checkMember("replica", replica);
+    checkReplica(replica);
     return runOnLoop(
         () ->
             cluster
@@ -600,6 +601,15 @@ public final class TierlogClient implements AutoCloseable {
                         }));
   }
 
+  private void checkReplica(int replica) {
+    if (NodeIds.isObserver(replica)) {
+      Checks.checkArgument(
+          cluster.getConfiguration().hasNode(replica), "there is no observer %d", replica);
+    } else {
+      checkMember("replica", replica);
+    }
+  }
+
   private void checkMember(String name, int member) {
     Checks.checkRange(name, member, 0, cluster.getConfiguration().memberships().size() - 1);
   }
@@ -633,5 +643,9 @@ public final class TierlogClient implements AutoCloseable {
 
   long getLatestTerm() {
     return cluster.getLatestTerm();
+  }
+
+  ClusterAccess getCluster() {
+    return cluster;
   }
 }

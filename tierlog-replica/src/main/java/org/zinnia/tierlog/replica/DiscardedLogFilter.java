@@ -30,6 +30,7 @@ final class DiscardedLogFilter {
   boolean isDiscarded(SyncMessage message) {
     return switch (message) {
       case SyncMessage.Blocks answer -> isAnyDiscarded(answer.blocks(), answer.certificate());
+      case SyncMessage.FollowResponse answer -> isDiscarded(answer.blocks());
       case SyncMessage.SnapshotOffer offer ->
           Stream.concat(
                   offer.boundaries().stream(),

@@ -41,6 +41,8 @@ final class EpochRuntime {
   /** Null if this replica is in no committee of the epoch. */
   private final @Nullable LaneValidator validator;
 
+  private boolean isDemoted;
+
   EpochRuntime(
       TierServices services,
       ReplicaStore store,
@@ -115,6 +117,19 @@ final class EpochRuntime {
 
   Epoch getEpoch() {
     return epoch;
+  }
+
+  /**
+   * Returns false if the replica only copies this epoch's blocks. Its engines and lanes then do not
+   * run.
+   */
+  boolean isVoter() {
+    return !isDemoted && epoch.getValidators().contains(self);
+  }
+
+  /** Reports that a later boundary has made this replica a standby. */
+  void demoteToFollower() {
+    isDemoted = true;
   }
 
   TopLayer getTopLayer() {
@@ -203,7 +218,7 @@ final class EpochRuntime {
     }
 
     dissemination.poll();
-    if (topLayer.isVoter() && !topLayer.isCatchingUp() && !isRecentlyDeposed()) {
+    if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {
       dissemination.pollGossip();
     }
   }

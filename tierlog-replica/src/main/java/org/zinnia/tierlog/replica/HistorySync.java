@@ -9,9 +9,11 @@ import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.service.Envelope;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.ordering.TierServices;
@@ -19,11 +21,17 @@ import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.Backfill;
+import org.zinnia.tierlog.replica.sync.FeedFollower;
+import org.zinnia.tierlog.replica.sync.FeedServer;
 import org.zinnia.tierlog.replica.sync.HistoryServer;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.replica.sync.SnapshotFetcher;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 
-/** Exchanges committed history with peers: it serves them, loads snapshots and backfills. */
+/**
+ * Exchanges committed history with peers: it serves them, follows them, loads snapshots and
+ * backfills.
+ */
 final class HistorySync {
   private final Outbox outbox;
   private final EpochChain epochs;
@@ -31,6 +39,10 @@ final class HistorySync {
   private final HistoryServer history;
   private final SnapshotFetcher snapshotFetcher;
   private final Backfill backfill;
+  private final FeedServer feed;
+  private final FeedFollower follower;
+  private final NodeIdentity identity;
+  private final SyncOptions options;
   private final Deadline nextEpochProbe;
 
   HistorySync(
@@ -77,6 +89,21 @@ final class HistorySync {
             services.misbehavior(),
             states,
             options);
+    this.options = options;
+    this.identity = new NodeIdentity(services.keys(), epochs);
+    this.feed =
+        new FeedServer(
+            clock,
+            epochs,
+            store,
+            listener,
+            network,
+            identity,
+            history::getLogBytesPerSecond,
+            options);
+    this.follower =
+        new FeedFollower(
+            clock, network, services.random(), store, services.misbehavior(), identity, options);
     this.nextEpochProbe = new Deadline(clock);
   }
 
@@ -86,6 +113,29 @@ final class HistorySync {
 
   SnapshotFetcher getSnapshotFetcher() {
     return snapshotFetcher;
+  }
+
+  FeedFollower getFollower() {
+    return follower;
+  }
+
+  /** Returns whether {@code envelope} answers this observer, and is from another that feeds it. */
+  boolean isAnswerOfSource(Envelope envelope) {
+    return envelope.message() instanceof PeerMessage.Sync
+        && options
+            .listPreferredSources(
+                epochs.getLatestEpoch().getConfiguration(), identity.getLatestId())
+            .contains(envelope.sender());
+  }
+
+  void onCommitted(CommittedBlock block) {
+    history.onCommitted(block);
+    feed.onCommitted(block);
+  }
+
+  void pollServers() {
+    history.poll();
+    feed.poll();
   }
 
   Backfill getBackfill() {
@@ -101,11 +151,15 @@ final class HistorySync {
 
   void poll(EpochRuntime runtime, boolean isLeaseValid) {
     TopLayer topLayer = runtime.getTopLayer();
-
-    history.poll();
-    if (!topLayer.isVoter() && topLayer.isCatchingUp()) {
-      // No leader tells a learner how far the log is ahead.
-      snapshotFetcher.onLaterEpoch();
+    pollServers();
+    if (!runtime.isVoter()) {
+      if (!snapshotFetcher.needsWholeLink()) {
+        follower.poll(runtime.getEpoch(), topLayer);
+      }
+      if (!follower.isNearTip() || topLayer.isCatchingUp()) {
+        // No leader tells a follower how far the log is ahead.
+        snapshotFetcher.onLaterEpoch();
+      }
     }
     if (isLeaseValid) {
       snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
@@ -130,8 +184,12 @@ final class HistorySync {
   }
 
   /** Returns the snapshot, if any, that {@code message} completes. */
-  @Nullable CertifiedSnapshot onMessage(int sender, SyncMessage message) {
+  @Nullable CertifiedSnapshot onMessage(int sender, SyncMessage message, EpochRuntime runtime) {
+    if (takeFeedMessage(sender, message, runtime)) {
+      return null;
+    }
     switch (message) {
+      case SyncMessage.FollowResponse _ -> {}
       case SyncMessage.Request request -> history.serveRequest(sender, request);
       case SyncMessage.SnapshotOffer offer -> snapshotFetcher.onOffer(sender, offer);
       case SyncMessage.StateRange range -> {
@@ -150,6 +208,32 @@ final class HistorySync {
           throw new IllegalArgumentException("the message reader has not hashed a batch");
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code message} concerns only a follower. Backfill uses the same batch
+   * messages.
+   */
+  private boolean takeFeedMessage(int sender, SyncMessage message, EpochRuntime runtime) {
+    return switch (message) {
+      case SyncMessage.FollowRequest request -> {
+        feed.serveBlocks(sender, request);
+        yield true;
+      }
+      case SyncMessage.BatchesRequest request ->
+          feed.serveBatches(sender, request, runtime.isVoter() && runtime.isLeading());
+      case SyncMessage.FollowResponse response
+          when !runtime.isVoter() && store.getSalvage().getTipLag() == 0 -> {
+        follower.onBlocks(sender, response.blocks(), runtime.getEpoch(), runtime.getTopLayer());
+        yield true;
+      }
+      case SyncMessage.HashedBatch batch -> follower.onBatch(sender, batch, runtime.getEpoch());
+      case SyncMessage.BatchesEnd end when !runtime.isVoter() -> {
+        follower.onBatchesEnd(sender, end.request(), runtime.getEpoch());
+        yield false;
+      }
+      default -> false;
+    };
   }
 
   /** Answers a message of the current epoch if it asks for history, and returns whether it does. */
@@ -202,7 +286,8 @@ final class HistorySync {
   void onFutureMessage(int sender, EpochRuntime runtime) {
     snapshotFetcher.onLaterEpoch();
     TopLayer topLayer = runtime.getTopLayer();
-    if (!topLayer.isCatchingUp()
+    if (runtime.isVoter()
+        && !topLayer.isCatchingUp()
         && nextEpochProbe.restartIfExpired(runtime.getEpoch().getParameters().roundTripMs())) {
       outbox.send(sender, topLayer.createBlockRequest());
     }

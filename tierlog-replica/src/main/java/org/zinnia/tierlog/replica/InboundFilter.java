@@ -91,15 +91,18 @@ public final class InboundFilter {
   }
 
   /**
-   * Returns whether a replica in {@code epoch} takes {@code message} from a learner. A learner is
-   * not among the f faulty members, so it may only ask: no answer of its own may count toward a
-   * threshold. A message of a later epoch is judged there, since the sender may have been promoted.
+   * Returns whether a replica in {@code epoch} takes {@code message} from a learner or an observer.
+   * That is not among the f faulty members, so it may only ask: no answer of its own may count
+   * toward a threshold. A message of a later epoch is judged there, since the sender may have been
+   * promoted.
    */
-  static boolean isAllowedFromLearner(PeerMessage message, long epoch) {
+  static boolean isAllowedFromFollower(PeerMessage message, long epoch) {
     return switch (message) {
       case PeerMessage.BlockRequest _,
           PeerMessage.BatchRequest _,
           PeerMessage.PromotionRequest _,
+          PeerMessage.MemberRecordReport _,
+          PeerMessage.ReplyRequest _,
           PeerMessage.ClockQuery _,
           PeerMessage.TermQuery _,
           PeerMessage.StartQuery _,

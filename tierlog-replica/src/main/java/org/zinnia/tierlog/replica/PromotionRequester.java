@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -17,7 +18,7 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 
 /**
  * Asks the voters to order the {@link Promotion} of this replica, once it is a learner that could
- * vote.
+ * vote. A standby has its member sign a site switch instead.
  */
 final class PromotionRequester {
   private final Keyring keys;
@@ -44,27 +45,34 @@ final class PromotionRequester {
     if (committed.height() > requestedHeight
         && nextRequest.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
       requestedHeight = committed.height();
-      if (nonce == null || nonceEpoch != epoch.getNumber()) {
-        nonceEpoch = epoch.getNumber();
-        nonce = nonceSource.apply(epoch.getValidators().getEngine());
-      }
+
       Signer signer = keys.selectKeys(epoch.getConfiguration()).replySigner();
       Promotion promotion =
-          Promotion.sign(epoch, keys.member(), committed.timestampMs(), nonce, signer);
+          Promotion.sign(epoch, keys.member(), committed.timestampMs(), getNonce(epoch), signer);
       ValidatorSet voters = epoch.getValidators();
       outbox.multicast(
           voters.getMembers(), new PeerMessage.PromotionRequest(voters.getEngine(), promotion));
     }
   }
 
+  /** Returns the nonce that names this process in a promotion of {@code epoch}. */
+  Nonce getNonce(Epoch epoch) {
+    if (nonce == null || nonceEpoch != epoch.getNumber()) {
+      nonceEpoch = epoch.getNumber();
+      nonce = nonceSource.apply(epoch.getValidators().getEngine());
+    }
+    return nonce;
+  }
+
   /**
-   * Returns whether {@code boundary} holds a promotion that this process has signed. Its member has
-   * never voted before, so the process has nothing to recover, and the new quorum may need its
-   * vote.
+   * Returns whether {@code boundary} promotes this very process. No earlier process can have signed
+   * in the next epoch, so it has nothing to recover, and the quorum may need its vote at once.
    */
   boolean isOwnPromotion(Checkpoint boundary) {
-    return boundary.getConfigurationChange() instanceof Promotion promotion
-        && promotion.member() == keys.member()
-        && promotion.nonce().equals(nonce);
+    ConfigurationChange change = boundary.getConfigurationChange();
+    return change != null
+        && nonce != null
+        && nonceEpoch == boundary.epoch()
+        && nonce.equals(change.getNoncesByPromotedMember().get(keys.member()));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.RecoveryStage;
@@ -45,7 +46,11 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -53,6 +58,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 
 /**
@@ -85,6 +91,7 @@ public final class Replica {
 
   private final ExecutedStates executedStates = new ExecutedStates();
   private final StateTransfer states;
+  private final NodeIdentity identity;
   private final HostHealth health;
   private final HistorySync sync;
   private final ReplySigner replySigner;
@@ -129,11 +136,13 @@ public final class Replica {
     this.clock = new StepClock(nowMs, wallClockMs);
     this.syncQueue = new SyncQueue(store, listener);
     this.inboundFilter = new InboundFilter(keys.member());
+    this.identity = new NodeIdentity(keys, epochs);
+    Network peerNetwork = identity.excludeSelf(network);
     Network observedNetwork =
         (peers, message) -> {
           if (!isWithheld(message)) {
             inboundFilter.onSending(peers, message);
-            network.multicast(peers, message);
+            peerNetwork.multicast(peers, message);
           }
         };
     this.outbox = new Outbox(keys.member(), observedNetwork, clock);
@@ -161,8 +170,7 @@ public final class Replica {
     this.states = states;
     this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
     this.sync =
-        new HistorySync(tierServices, epochs, store, network, listener, states, syncOptions);
-
+        new HistorySync(tierServices, epochs, store, peerNetwork, listener, states, syncOptions);
     this.replyCollector = new ReplyCollector(clock, outbox, listener);
     this.nonceRequester = new NonceRequester(clock, outbox);
 
@@ -184,6 +192,7 @@ public final class Replica {
   private void resumeFromStore() {
 
     isRestoringTip = getTipLag() > 0;
+    sync.getFollower().cancelDownloads();
 
     // Engines that are created at an old block would store a safety state below the real one.
     RecoveredState recovered = isRestoringTip ? RecoveredState.EMPTY : store.getRecoveredState();
@@ -191,16 +200,23 @@ public final class Replica {
     Epoch epoch = epochs.getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     counters = new StreamCounters(recovered.tip().nextSequences());
-    runtime = new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
+    runtime = createRuntime(start);
     runtime.restore(recovered);
     terms.onRestored(runtime.getTopLayer(), recovered.tip().lastBlock());
-    startRegistry.checkSkippedBlocks(random);
+    if (runtime.isVoter()) {
+      startRegistry.checkSkippedBlocks(random);
+    }
     store.getBoundaries().forEach(boundary -> executedStates.onCommitted(boundary.checkpoint()));
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
             clock, outbox, random, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
     applyRecoveryPlan();
+  }
+
+  private EpochRuntime createRuntime(EpochStart start) {
+    outbox.setSelf(identity.keys().getNodeId(start.epoch().getConfiguration()));
+    return new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
   }
 
   /** Sets the monotonic time and the Unix time for the events and the poll that follow. */
@@ -222,10 +238,11 @@ public final class Replica {
    * Delivers a message whose sender the transport has authenticated. A removed member's is ignored.
    */
   public void onMessage(int sender, InboundMessage message) {
-    if (!epochs.getLatestEpoch().getConfiguration().isActive(sender)) {
+    if (!epochs.getLatestEpoch().getConfiguration().hasNode(sender)
+        || sender == identity.getLatestId()) {
       return;
     }
-    followLatestTerm();
+    followLatestEpoch();
     terms.getExchange().announceTerm(sender, message.getMessage());
     sync.onPeerAlive(sender);
     Proposal batch =
@@ -286,6 +303,34 @@ public final class Replica {
     governance.startCheck(getEpoch(), record, resultListener);
   }
 
+  /** Returns the switch that makes this standby its member's voter, or null until it could vote. */
+  public @Nullable SiteSwitch prepareSiteSwitch() {
+    return NodeIds.isStandby(outbox.getSelf()) && isReadyForPromotion()
+        ? new SiteSwitch(promotionRequester.getNonce(getEpoch()))
+        : null;
+  }
+
+  /**
+   * Has tier 2 order a member's record, and returns the cause of a refusal if there is one. A
+   * standby does not know the leader, so it sends the record to all voters.
+   */
+  public Optional<String> submitMemberRecord(MemberRecord record) {
+    Optional<String> fault =
+        Optional.ofNullable(record.findFault(getEpoch()))
+            .or(
+                () ->
+                    Optional.ofNullable(
+                        record.findTimeFault(
+                            getEpoch(), runtime.getTopLayer().getCheckpoint().timestampMs())));
+    if (fault.isEmpty()) {
+      ValidatorSet voters = getEpoch().getValidators();
+      outbox.multicast(
+          runtime.isVoter() ? List.of(outbox.getSelf()) : voters.getMembers(),
+          new PeerMessage.MemberRecordReport(voters.getEngine(), record));
+    }
+    return fault;
+  }
+
   /** Sets the highest protocol version that the shell has a build for, running or staged. */
   public void setMaxProtocolVersion(int version) {
     governance.setMaxProtocolVersion(version);
@@ -295,7 +340,11 @@ public final class Replica {
    * Reports that the transport has lost {@code member}, which may have crashed. It is only a hint.
    */
   public void onConnectionLost(int member) {
-    runtime.onConnectionLost(member);
+    if (runtime.isVoter()) {
+      runtime.onConnectionLost(member);
+    } else {
+      sync.getFollower().onConnectionLost(member, getEpoch());
+    }
   }
 
   /** Returns the cost that {@code member} may submit now. If positive, any bundle fits. */
@@ -305,7 +354,7 @@ public final class Replica {
 
   /** Makes this replica the entry replica of a client's bundle. */
   public Admission submit(VerifiedBundle bundle) {
-    if (isHalted() || !bundle.isAuthorized(getEpoch())) {
+    if (isHalted() || !runtime.isVoter() || !bundle.isAuthorized(getEpoch())) {
       return new Admission.Refused(
           "the bundle's client key or this replica is not valid in epoch " + getEpoch().getNumber(),
           getEpoch().getParameters().roundTripMs());
@@ -340,9 +389,14 @@ public final class Replica {
     }
   }
 
-  private void followLatestTerm() {
+  /** Reacts to a site switch or a recovery plan as soon as its boundary is known. */
+  private void followLatestEpoch() {
+    if (NodeIds.isObserver(identity.getLatestId())) {
+      runtime.demoteToFollower();
+    }
     if (terms.followLatestTerm(runtime.getTopLayer())) {
       sync.getSnapshotFetcher().cancelTransfer(getEpoch());
+      sync.getFollower().cancelDownloads();
     }
   }
 
@@ -389,11 +443,11 @@ public final class Replica {
     int passCount = 0;
     do {
       clock.beginPoll();
-      followLatestTerm();
+      followLatestEpoch();
       terms.getOwnLogCheck().poll();
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
-        sync.getServer().poll();
+        sync.pollServers();
         governance.poll();
         break;
       }
@@ -406,6 +460,10 @@ public final class Replica {
       }
       followKnownBoundary();
       governance.poll();
+      if (!runtime.isVoter() && !sync.getFollower().isNearTip()) {
+        // Its sources may have pruned the next block, and a snapshot needs a lease.
+        terms.getLease().onLaterEpoch();
+      }
       terms.getLease().poll(runtime.getTopLayer());
       commitBlocks();
       if (isHalted()) {
@@ -414,16 +472,20 @@ public final class Replica {
       }
       executedStates.setFirstSkippedHeight(states.getFirstSkippedHeight());
       health.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
-      startRegistry.poll();
+      if (runtime.isVoter()) {
+        startRegistry.poll();
+      }
       terms.getExchange().poll();
-      runtime.poll();
-      entry.poll();
-      if (entry.hasPendingBundles()) {
-        replyCollector.extendInterest();
+      if (runtime.isVoter()) {
+        runtime.poll();
+        entry.poll();
+        if (entry.hasPendingBundles()) {
+          replyCollector.extendInterest();
+        }
       }
       replyCollector.poll();
       nonceRequester.poll(runtime.getEpoch(), runtime.getTopLayer());
-      if (isReadyForPromotion()) {
+      if (getEpoch().getConfiguration().isLearner(outbox.getSelf()) && isReadyForPromotion()) {
         promotionRequester.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
       }
       sync.poll(runtime, terms.getLease().isValid());
@@ -435,6 +497,11 @@ public final class Replica {
   /** Returns the monitor whose reference the shell keeps across automatic restarts. */
   public ClockMonitor getClockMonitor() {
     return clockMonitor;
+  }
+
+  /** Any thread may call this. */
+  public NodeIdentity getIdentity() {
+    return identity;
   }
 
   public EpochChain getEpochs() {
@@ -477,7 +544,13 @@ public final class Replica {
         executedStates.getExecutedHeight(),
         sync.getBackfill().countMissingBlocks(),
         installedSnapshotCount,
-        sync.getBackfill().listPossibleSources());
+        sync.getBackfill().listPossibleSources(),
+        runtime.isVoter()
+            ? null
+            : new ReplicaStatus.Feed(
+                identity.getLatestId(),
+                sync.getFollower().getSource(),
+                runtime.getTopLayer().getCommitLag()));
   }
 
   private long getTipLag() {
@@ -486,7 +559,7 @@ public final class Replica {
 
   private void restoreTip() {
     terms.getExchange().poll();
-    sync.getServer().poll();
+    sync.pollServers();
     if (!terms.getOwnLogCheck().isTipChecked()) {
       // The detached blocks and the stored state may be of a discarded log.
       return;
@@ -518,13 +591,14 @@ public final class Replica {
     if (isHalted()) {
       return ReplicaLifecycle.HALTED;
     }
-    if (topLayer.isVoter()) {
+    if (runtime.isVoter()) {
       return topLayer.getEngine().isActive() ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING;
     }
     boolean isFollowing =
-        topLayer.isNearTip()
+        sync.getFollower().isNearTip()
+            && !topLayer.isCatchingUp()
             && getEpoch().getNumber() == epochs.getLatestEpoch().getNumber()
-            && getEpoch().getConfiguration().isLearner(outbox.getSelf());
+            && getEpoch().getConfiguration().hasNode(outbox.getSelf());
     return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;
   }
 
@@ -553,7 +627,7 @@ public final class Replica {
 
   private void onSyncMessage(int sender, SyncMessage message) {
     CertifiedSnapshot snapshot =
-        terms.getFilter().isDiscarded(message) ? null : sync.onMessage(sender, message);
+        terms.getFilter().isDiscarded(message) ? null : sync.onMessage(sender, message, runtime);
     if (snapshot != null && !terms.isGivenUp(snapshot, runtime.getTopLayer())) {
       installSnapshot(snapshot);
     }
@@ -574,12 +648,16 @@ public final class Replica {
     listener.requestExecution();
   }
 
+  private @Nullable CommittedBlock commitNextBlock() {
+    return runtime.isVoter()
+        ? runtime.commitNextBlock()
+        : sync.getFollower().commitNextBlock(runtime.getTopLayer());
+  }
+
   private void commitBlocks() {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
       CommittedBlock block =
-          terms.getLease().mayCommitNextBlock(runtime.getTopLayer())
-              ? runtime.commitNextBlock()
-              : null;
+          terms.getLease().mayCommitNextBlock(runtime.getTopLayer()) ? commitNextBlock() : null;
       if (block == null) {
         return;
       }
@@ -589,7 +667,7 @@ public final class Replica {
         caughtUpAtMs = clockMonitor.getMonotonicMs();
         clockMonitor.onCommitted(block.getCheckpoint().timestampMs());
       }
-      sync.getServer().onCommitted(block);
+      sync.onCommitted(block);
       executedStates.onCommitted(block.getCheckpoint());
       listener.onCommitted(block);
       entry.onCommitted(block, isCurrent);
@@ -619,9 +697,10 @@ public final class Replica {
             List.of(),
             promotionRequester.isOwnPromotion(boundary.checkpoint())
                 ? RecoveryStage.NONCE_COMMITTED
-                : previous.getEngine().getRecoveryStage());
-    EpochRuntime nextRuntime =
-        new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
+                : runtime.isVoter()
+                    ? previous.getEngine().getRecoveryStage()
+                    : RecoveryStage.WAITING);
+    EpochRuntime nextRuntime = createRuntime(start);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
@@ -631,8 +710,9 @@ public final class Replica {
 
   private void dispatch(Envelope envelope) {
     Epoch latest = epochs.getLatestEpoch();
-    if (latest.getConfiguration().isLearner(envelope.sender())
-        && !InboundFilter.isAllowedFromLearner(envelope.message(), latest.getNumber())) {
+    if (identity.isFollower(envelope.sender())
+        && !InboundFilter.isAllowedFromFollower(envelope.message(), latest.getNumber())
+        && !sync.isAnswerOfSource(envelope)) {
       return;
     }
     if (isRestoringTip
@@ -690,7 +770,7 @@ public final class Replica {
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     if (message instanceof PeerMessage.BundleRefusal refusal) {
       entry.onRefusal(sender, refusal);
-    } else if (!sync.serveRequest(sender, message, runtime)) {
+    } else if (!sync.serveRequest(sender, message, runtime) && runtime.isVoter()) {
       runtime.onMessage(sender, message, bundles);
     }
   }

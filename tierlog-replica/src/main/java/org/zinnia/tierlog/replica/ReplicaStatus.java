@@ -9,6 +9,7 @@ import org.zinnia.tierlog.mempool.entry.LogCondition;
 import org.zinnia.tierlog.mempool.flow.LoadState;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -27,6 +28,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param missingBlockCount how many blocks lack their commit record, a batch or their outcomes
  * @param installedSnapshotCount how many snapshots of peers it has installed since its start
  * @param possibleSources the members that may have some of what is missing
+ * @param feed null for a voter
  */
 public record ReplicaStatus(
     long epoch,
@@ -52,7 +54,31 @@ public record ReplicaStatus(
     long executedHeight,
     long missingBlockCount,
     long installedSnapshotCount,
-    List<Integer> possibleSources) {
+    List<Integer> possibleSources,
+    @Nullable Feed feed) {
+
+  /**
+   * How a replica without a vote follows the log.
+   *
+   * @param nodeId its own id, which for a standby is not its member's
+   * @param source the id of the node that feeds it
+   * @param lagBlockCount how many committed blocks it knows to be missing from its log
+   */
+  public record Feed(int nodeId, int source, long lagBlockCount) {}
+
+  /**
+   * Returns whether the replica votes, or keeps up with the log as an observer, and so may serve
+   * reads.
+   */
+  public boolean isServing() {
+    return isActive() || (lifecycle == ReplicaLifecycle.LEARNER && isObserver());
+  }
+
+  /** Returns whether it is an observer or a standby. */
+  public boolean isObserver() {
+    return feed != null && NodeIds.isObserver(feed.nodeId());
+  }
+
   /**
    * Returns whether the replica has recovered in tier 2, so that it votes and may serve clients.
    */

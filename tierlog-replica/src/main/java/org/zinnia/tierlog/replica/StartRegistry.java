@@ -154,9 +154,10 @@ final class StartRegistry {
     }
   }
 
+  /** A start of the member's other site says nothing about this disk. */
   private boolean isAuthentic(StartProof proof) {
     Epoch epoch = epochs.getEpochAfter(proof.height());
-    return epoch.getConfiguration().isActive(keys.member())
+    return epoch.getConfiguration().isActive(keys.getNodeId(epoch.getConfiguration()))
         && epoch
             .getCrypto()
             .ed25519()

@@ -44,7 +44,7 @@ final class TermGuard {
     this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, filter);
     this.exchange =
         new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter);
-    this.lease = new TermLease(services.keys().member(), epochs, clock, services.outbox());
+    this.lease = new TermLease(epochs, clock, services.outbox());
   }
 
   DiscardedLogFilter getFilter() {

@@ -35,7 +35,6 @@ final class TermLease {
 
   private record Announcement(long term, long receivedAtMs) {}
 
-  private final int self;
   private final EpochChain epochs;
   private final StepClock clock;
   private final Outbox outbox;
@@ -54,8 +53,8 @@ final class TermLease {
   private long waitingSinceMs = Long.MAX_VALUE;
   private boolean hasSeenLaterEpoch;
 
-  TermLease(int self, EpochChain epochs, StepClock clock, Outbox outbox) {
-    this.self = self;
+  TermLease(EpochChain epochs, StepClock clock, Outbox outbox) {
+
     this.epochs = epochs;
     this.clock = clock;
     this.outbox = outbox;
@@ -133,7 +132,7 @@ final class TermLease {
     ValidatorSet validators = epochs.getLatestEpoch().getValidators();
     List<Integer> missingPeers =
         validators.getMembers().stream()
-            .filter(member -> member != self && !hasConfirmed(member))
+            .filter(member -> member != outbox.getSelf() && !hasConfirmed(member))
             .toList();
     if (validators.getSize() - missingPeers.size() >= validators.getQuorum()) {
       return true;

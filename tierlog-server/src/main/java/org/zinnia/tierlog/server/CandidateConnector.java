@@ -48,7 +48,8 @@ final class CandidateConnector {
     int index = candidateIndex % validators.getCandidateCount();
     int candidate = validators.getLeader(new View(currentRound.getAsLong() + 1, index));
     candidateIndex = (candidateIndex + 1) % CANDIDATE_COUNT;
-    if (candidate != self && validators.contains(self)) {
+    int nodeId = epochs.getLatestEpoch().getConfiguration().getNodeId(self);
+    if (candidate != nodeId && validators.contains(nodeId)) {
       dialer.accept(candidate);
     }
   }

@@ -9,10 +9,12 @@ import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
+import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.runtime.LogEvent;
 
@@ -26,11 +28,13 @@ final class EpochDiscovery {
   private static final int FIRST_COMPARISON_PERIODS = 4;
 
   private final EpochChain epochs;
+  private final int siteId;
   private final int self;
 
-  EpochDiscovery(EpochChain epochs, int self) {
+  EpochDiscovery(EpochChain epochs, int siteId) {
+    this.siteId = siteId;
     this.epochs = epochs;
-    this.self = self;
+    this.self = NodeIds.getVoterId(siteId);
   }
 
   /**
@@ -100,7 +104,7 @@ final class EpochDiscovery {
       keyring.loadLatestCredentials(epochs);
       return fetchConfiguration(keyring);
     } catch (IllegalArgumentException e) {
-      if (!isListed(latest)) {
+      if (!isListed(latest) && !(e instanceof ReplacedKeysException)) {
         throw new UnlistedMemberException(e);
       }
       if (isConfirmed) {
@@ -130,7 +134,10 @@ final class EpochDiscovery {
     Epoch first = epochs.getEpoch(0);
     Epoch latest = epochs.getLatestEpoch();
     if (isListed(first.getConfiguration())
-        && first.getMember(self).tlsCertificate().equals(latest.getMember(self).tlsCertificate())) {
+        && first
+            .getMember(siteId)
+            .tlsCertificate()
+            .equals(latest.getMember(siteId).tlsCertificate())) {
       return;
     }
     EpochChain other = EpochChain.createReplaceable(first);
@@ -149,7 +156,7 @@ final class EpochDiscovery {
   }
 
   private boolean isListed(Configuration configuration) {
-    return self < configuration.memberships().size();
+    return configuration.findSite(siteId) != null;
   }
 
   private boolean isRemoved() {

@@ -17,11 +17,14 @@ import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.server.api.AllowanceQueries;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.monitoring.HealthChecks;
@@ -197,6 +200,25 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
     CompletableFuture<RecoveryReport> report = new CompletableFuture<>();
     queueEvent(target -> report.complete(target.createRecoveryReport()));
     return report;
+  }
+
+  @Override
+  public CompletableFuture<Optional<SiteSwitch>> prepareSiteSwitch() {
+    CompletableFuture<Optional<SiteSwitch>> prepared = new CompletableFuture<>();
+    queueEvent(target -> prepared.complete(Optional.ofNullable(target.prepareSiteSwitch())));
+    return prepared;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> submitMemberRecord(MemberRecord record) {
+    CompletableFuture<Optional<String>> refusal = new CompletableFuture<>();
+    queueEvent(target -> refusal.complete(target.submitMemberRecord(record)));
+    return refusal;
+  }
+
+  @Override
+  public NodeIdentity getIdentity() {
+    return Objects.requireNonNull(replica).getIdentity();
   }
 
   @Override

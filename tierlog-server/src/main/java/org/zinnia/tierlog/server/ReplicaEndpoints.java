@@ -10,6 +10,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
@@ -32,6 +34,7 @@ final class ReplicaEndpoints implements AutoCloseable {
 
   private final ReplicaConfig config;
 
+  private final EpochChain epochs;
   private final ReplicaKeyring keyring;
   private final Transport transport;
   private final ClientListenerFactory listenerFactory;
@@ -47,12 +50,14 @@ final class ReplicaEndpoints implements AutoCloseable {
 
   ReplicaEndpoints(
       ReplicaConfig config,
+      EpochChain epochs,
       Configuration configuration,
       ReplicaKeyring keyring,
       Transport transport,
       ClientListenerFactory listenerFactory)
       throws IOException {
     this.config = config;
+    this.epochs = epochs;
 
     this.keyring = keyring;
     this.transport = transport;
@@ -64,7 +69,7 @@ final class ReplicaEndpoints implements AutoCloseable {
 
   /** Listens on each of the configuration's addresses that it does not listen on yet. */
   synchronized void bindAddresses() throws IOException {
-    if (isClosed) {
+    if (isClosed || configuration.findSite(config.member()) == null) {
       return;
     }
     try {
@@ -83,25 +88,32 @@ final class ReplicaEndpoints implements AutoCloseable {
   }
 
   /**
-   * Applies a configuration, unless it is not a later one. It blocks.
+   * Applies a configuration, unless it is in effect or is no longer the latest. It blocks.
    *
    * @throws ReplacedKeysException if the replica lacks the keys that the configuration lists
    */
   synchronized void applyConfiguration(Configuration later) {
-    if (isClosed || later.number() <= configuration.number()) {
+    if (isClosed
+        || later.equals(configuration)
+        || !later.equals(epochs.getLatestEpoch().getConfiguration())) {
       return;
     }
+
+    Configuration previous = configuration;
     configuration = later;
-    if (configuration.isRemoved(config.member())) {
+    if (configuration.isRemoved(keyring.member())) {
       LOGGER.log(
           Level.WARNING,
           "member %d has been removed, but its replica must run until a quorum has the boundary"
-              .formatted(config.member()));
+              .formatted(keyring.member()));
       return;
     }
     try {
       TlsIdentity next = keyring.loadCredentials(configuration).tls();
-      if (!next.equals(identity)) {
+      // A site that has lost its vote ends all calls, so that their clients move at once.
+      boolean isDemoted =
+          configuration.getNodeId(config.member()) > previous.getNodeId(config.member());
+      if (!next.equals(identity) || isDemoted) {
         identity = next;
         transport.setIdentity(next);
         if (clientListener != null) {
@@ -167,8 +179,7 @@ final class ReplicaEndpoints implements AutoCloseable {
 
   private void listenForPeers() throws IOException {
     Address address =
-        Objects.requireNonNullElse(
-            config.peerListenAddress(), configuration.getMember(config.member()).peerAddress());
+        Objects.requireNonNullElse(config.peerListenAddress(), getOwnDescription().peerAddress());
     if (!peerAddresses.contains(address)) {
       transport.listen(address);
       peerAddresses.add(address);
@@ -177,6 +188,10 @@ final class ReplicaEndpoints implements AutoCloseable {
 
   private Address getClientAddress() {
     return Objects.requireNonNullElse(
-        config.clientListenAddress(), configuration.getMember(config.member()).clientAddress());
+        config.clientListenAddress(), getOwnDescription().clientAddress());
+  }
+
+  private Member getOwnDescription() {
+    return Objects.requireNonNull(configuration.findSite(config.member()));
   }
 }

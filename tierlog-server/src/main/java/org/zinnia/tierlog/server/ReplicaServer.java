@@ -157,7 +157,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(configuration.computeEffectiveParameters()),
+                  SyncOptions.derive(configuration.computeEffectiveParameters()).withSources(config.sources()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));
@@ -181,6 +181,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
           addResource(
               new ReplicaEndpoints(
                   config,
+                  epochs,
                   configuration,
                   keyring,
                   transport,

@@ -4,6 +4,7 @@ import java.lang.System.Logger;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.LogEvent;
@@ -56,13 +57,29 @@ final class StatusLog {
           "following the log as a learner at height " + height,
           Map.of("height", height));
     }
-    if (after.isActive() != before.isActive()) {
+    ReplicaStatus.Feed feed = after.feed();
+    if (feed != null && (before.feed() == null || before.feed().source() != feed.source())) {
+      logEvent(
+          "feed_source",
+          "following the log from " + NodeIds.formatNode(feed.source()),
+          Map.of("source", feed.source()));
+    }
+    if (after.isObserver() != before.isObserver()) {
+      logEvent(
+          "site_switch",
+          "this site is its member's "
+              + (after.isObserver() ? "standby" : "voter")
+              + " at height "
+              + height,
+          Map.of("standby", after.isObserver(), "height", height));
+    }
+    if (after.isActive() != before.isActive() && !after.isObserver()) {
       logEvent(
           "top_layer_recovery",
           describeRecovery(after.isActive()) + " in tier 2 at height " + height,
           Map.of("active", after.isActive(), "height", height));
     }
-    if (after.isLaneActive() != before.isLaneActive()) {
+    if (after.isLaneActive() != before.isLaneActive() && !after.isObserver()) {
       logEvent(
           "lane_recovery",
           describeRecovery(after.isLaneActive()) + " in lane " + lane,

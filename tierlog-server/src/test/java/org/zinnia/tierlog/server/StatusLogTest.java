@@ -57,6 +57,7 @@ class StatusLogTest {
         0,
         missingBlockCount,
         installedSnapshotCount,
-        List.of());
+        List.of(),
+        null);
   }
 }

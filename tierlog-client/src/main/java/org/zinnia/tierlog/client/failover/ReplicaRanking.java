@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Shuffle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -117,6 +118,11 @@ public final class ReplicaRanking {
    * that differs for each member, so that the clients of failed replicas spread.
    */
   private List<Integer> computePreferences(Epoch epoch) {
+    if (NodeIds.isObserver(member)) {
+      // An observer's key reads only from that observer.
+      return List.of(member);
+    }
+
     // A recovery plan may have discarded the record that added the member.
     String region = member < epoch.getMembers().size() ? epoch.getMember(member).region() : "";
     List<Integer> shuffled =

@@ -147,6 +147,7 @@ public final class MessageReader {
           PeerMessage.EvidenceReport _,
           PeerMessage.GovernanceReport _,
           PeerMessage.PromotionRequest _,
+          PeerMessage.MemberRecordReport _,
           PeerMessage.Status _,
           PeerMessage.LaneTips _,
           PeerMessage.GroupBroadcast _,

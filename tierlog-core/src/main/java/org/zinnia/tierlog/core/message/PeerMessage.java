@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -278,6 +279,9 @@ public sealed interface PeerMessage extends Encodable {
 
   /** From a learner to all voters, and from them to tier 2's leader. */
   record PromotionRequest(EngineId engine, Promotion promotion) implements Scoped {}
+
+  /** From a standby to all voters, and from any voter to tier 2's leader. */
+  record MemberRecordReport(EngineId engine, MemberRecord record) implements Scoped {}
 
   /**
    * A lane's leader tells every replica that bundles are waiting in its queue. Nothing proves it.

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -68,6 +69,7 @@ public final class PeerMessageCodec {
   private static final int PULLED_CHUNK = 56;
   private static final int RELAY_SUBSCRIPTION = 57;
   private static final int PROMOTION_REQUEST = 40;
+  private static final int MEMBER_RECORD_REPORT = 60;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
   private static final int STREAM_PROBE = 26;
@@ -105,6 +107,8 @@ public final class PeerMessageCodec {
           out.writeByte(GOVERNANCE_REPORT).write(m.engine()).write(m.record());
       case PeerMessage.PromotionRequest m ->
           out.writeByte(PROMOTION_REQUEST).write(m.engine()).write(m.promotion());
+      case PeerMessage.MemberRecordReport m ->
+          out.writeByte(MEMBER_RECORD_REPORT).write(m.engine()).write(m.record());
       case PeerMessage.ReadinessQuery m ->
           out.writeByte(READINESS_QUERY).writeLong(m.epoch()).writeOptional(m.jarSha256());
       case PeerMessage.ReadinessReply m ->
@@ -207,6 +211,8 @@ public final class PeerMessageCodec {
           new PeerMessage.GovernanceReport(EngineId.decode(in), GovernanceRecord.decode(in));
       case PROMOTION_REQUEST ->
           new PeerMessage.PromotionRequest(EngineId.decode(in), Promotion.decode(in));
+      case MEMBER_RECORD_REPORT ->
+          new PeerMessage.MemberRecordReport(EngineId.decode(in), MemberRecord.decode(in));
       case READINESS_QUERY ->
           new PeerMessage.ReadinessQuery(in.readLong(), in.readOptional(Hash::decode));
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());

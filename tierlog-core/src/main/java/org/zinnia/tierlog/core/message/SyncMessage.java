@@ -64,6 +64,16 @@ public sealed interface SyncMessage extends Encodable {
   /** Answers {@code request}, with no bytes if the sender no longer has that state. */
   record StateRange(StateRequest request, Bytes bytes) implements SyncMessage {}
 
+  /** Asks for the committed blocks above {@code height}, as soon as the receiver has one. */
+  record FollowRequest(long height) implements Request {
+    public FollowRequest {
+      Checks.checkRange("height", height, 0, Limits.MAX_COUNTER);
+    }
+  }
+
+  /** Answers a {@link FollowRequest}. */
+  record FollowResponse(Blocks blocks) implements SyncMessage {}
+
   /** Asks for the committed blocks above {@code height}, within one epoch. */
   record BlocksRequest(long height) implements Request {
     public BlocksRequest {

@@ -37,6 +37,8 @@ final class SyncMessageCodec {
   private static final int STATE_RANGE = 4;
   private static final int BLOCKS_REQUEST = 5;
   private static final int BLOCKS = 6;
+  private static final int FOLLOW_REQUEST = 40;
+  private static final int FOLLOW_RESPONSE = 41;
   private static final int BATCHES_REQUEST = 7;
   private static final int ORDERED_BATCH = 8;
   private static final int BATCHES_END = 9;
@@ -65,11 +67,9 @@ final class SyncMessageCodec {
       case StateRange m ->
           writeFields(out.writeByte(STATE_RANGE), m.request()).writeBytes(m.bytes());
       case BlocksRequest m -> out.writeByte(BLOCKS_REQUEST).writeLong(m.height());
-      case Blocks m ->
-          out.writeByte(BLOCKS)
-              .writeLong(m.height())
-              .writeList(m.blocks())
-              .writeOptional(m.certificate());
+      case Blocks m -> writeFields(out.writeByte(BLOCKS), m);
+      case SyncMessage.FollowRequest m -> out.writeByte(FOLLOW_REQUEST).writeLong(m.height());
+      case SyncMessage.FollowResponse m -> writeFields(out.writeByte(FOLLOW_RESPONSE), m.blocks());
       case BatchesRequest m -> writeFields(out.writeByte(BATCHES_REQUEST), m);
       case OrderedBatch m -> out.writeByte(ORDERED_BATCH).write(m.proposal()).writeBytes(m.body());
       case RunsRequest m -> writeFields(out.writeByte(RUNS_REQUEST), m);
@@ -107,6 +107,19 @@ final class SyncMessageCodec {
     }
   }
 
+  private static Blocks decodeBlocks(Decoder in) {
+    return new Blocks(
+        in.readLong(),
+        in.readList(PeerMessage.BlockResponse.MAX_BLOCKS, Proposal::decode),
+        in.readOptional(QuorumCertificate::decode));
+  }
+
+  private static Encoder writeFields(Encoder out, Blocks blocks) {
+    return out.writeLong(blocks.height())
+        .writeList(blocks.blocks())
+        .writeOptional(blocks.certificate());
+  }
+
   static SyncMessage decode(Decoder in) {
     int type = in.readByte();
     return switch (type) {
@@ -119,11 +132,9 @@ final class SyncMessageCodec {
       case STATE_RANGE ->
           new StateRange(readStateRequest(in), in.readBytes(StateRequest.MAX_LENGTH));
       case BLOCKS_REQUEST -> new BlocksRequest(in.readLong());
-      case BLOCKS ->
-          new Blocks(
-              in.readLong(),
-              in.readList(PeerMessage.BlockResponse.MAX_BLOCKS, Proposal::decode),
-              in.readOptional(QuorumCertificate::decode));
+      case BLOCKS -> decodeBlocks(in);
+      case FOLLOW_REQUEST -> new SyncMessage.FollowRequest(in.readLong());
+      case FOLLOW_RESPONSE -> new SyncMessage.FollowResponse(decodeBlocks(in));
       case BATCHES_REQUEST -> readBatchesRequest(in);
       case ORDERED_BATCH ->
           new OrderedBatch(Proposal.decode(in, false), in.readBytes(Limits.MAX_BATCH_BYTES));

@@ -17,7 +17,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * re-entered.
  */
 public final class Outbox {
-  private final int self;
+  private int self;
   private final Network network;
   private final StepClock clock;
   private final Deque<Envelope> loopback = new ArrayDeque<>();
@@ -28,7 +28,12 @@ public final class Outbox {
     this.clock = clock;
   }
 
-  /** Returns the member whose replica this is. */
+  /** Sets the id of this process in the epoch that starts. */
+  public void setSelf(int self) {
+    this.self = self;
+  }
+
+  /** Returns the id of this process in its current epoch: a member's, or an observer's. */
   public int getSelf() {
     return self;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -17,7 +18,6 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Block;
@@ -45,8 +45,7 @@ final class BlockBuilder {
   private final BlockRules rules;
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
-  private final GovernancePool governancePool;
-  private final PromotionPool promotionPool;
+  private final LongFunction<@Nullable ConfigurationChange> changeFinder;
   private final ExecutedStates executedStates;
   private final Deadline nextEmptyBlock;
 
@@ -65,8 +64,7 @@ final class BlockBuilder {
       BlockRules rules,
       StatusTable statuses,
       EvidencePool evidencePool,
-      GovernancePool governancePool,
-      PromotionPool promotionPool,
+      LongFunction<@Nullable ConfigurationChange> changeFinder,
       ExecutedStates executedStates) {
     this.clock = clock;
     this.keys = keys;
@@ -77,8 +75,7 @@ final class BlockBuilder {
     this.rules = rules;
     this.statuses = statuses;
     this.evidencePool = evidencePool;
-    this.governancePool = governancePool;
-    this.promotionPool = promotionPool;
+    this.changeFinder = changeFinder;
     this.executedStates = executedStates;
     this.nextEmptyBlock = new Deadline(clock);
   }
@@ -178,8 +175,7 @@ final class BlockBuilder {
       @Nullable LaneEvidence evidence) {
     Checkpoint previous = parent.checkpoint();
     long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
-    GovernanceRecord record = governancePool.findRecord(timestampMs);
-    ConfigurationChange change = record != null ? record : promotionPool.findPromotion(timestampMs);
+    ConfigurationChange change = changeFinder.apply(timestampMs);
     Bytes seedSignature =
         rules.isBoundary(previous, view, timestampMs, change)
             ? keys.selectKeys(epoch.getConfiguration())

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
@@ -14,6 +15,7 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -114,6 +116,12 @@ final class BlockChain implements Chain {
         stream -> getNextSequence(overlays, stream),
         cut,
         lanes);
+  }
+
+  /** Returns the log that a child of the root has, which orders {@code batchesByLane}. */
+  LogState sequenceBatches(List<LaneTip> cut, IntFunction<List<HeldBatch>> batchesByLane) {
+    return Sequencer.sequenceBatches(
+        root.ref().height() + 1, root.log(), counters::getNextSequence, cut, batchesByLane);
   }
 
   private long getNextSequence(List<Map<StreamId, Long>> overlays, StreamId stream) {

@@ -22,7 +22,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  * helps.
  */
 final class BlockFetcher {
-  private final RandomGenerator random;
+
   private final Epoch epoch;
   private final Engine engine;
   private final BlockChain chain;
@@ -34,8 +34,6 @@ final class BlockFetcher {
   /** The highest block that is needed and has not been received. */
   private @Nullable ProposalRef target;
 
-  private boolean isNearTip;
-
   BlockFetcher(
       StepClock clock,
       Outbox outbox,
@@ -44,7 +42,7 @@ final class BlockFetcher {
       Engine engine,
       BlockChain chain,
       BlockInbox inbox) {
-    this.random = random;
+
     this.epoch = epoch;
     this.engine = engine;
     this.chain = chain;
@@ -84,35 +82,10 @@ final class BlockFetcher {
     boolean isComplete = target == null;
     if (tip != null && inbox.addChain(response.blocks(), tip)) {
       fetcher.onProgress(sender);
-      isNearTip = inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS;
+
       isComplete = tip.height() >= getKnownHeight();
     }
     fetcher.onAnswerEnd(sender, isComplete);
-  }
-
-  /**
-   * Polls for a replica to which no leader sends anything. Each request goes to a random voter, so
-   * that none can keep it behind by short answers.
-   */
-  void pollAsLearner() {
-    updateTarget();
-    boolean isDue =
-        target != null
-            || (inbox.getCommitLag() <= TopLayer.CATCH_UP_BLOCKS && nextPoll.hasExpired());
-    if (isDue && fetcher.pollReady()) {
-      nextPoll.restart(epoch.getTiming().roundTripMs());
-      List<Integer> voters = epoch.getValidators().getMembers();
-      fetcher.sendRequest(
-          List.of(voters.get(random.nextInt(voters.size()))), engine.getLeader(), createRequest());
-    }
-  }
-
-  /**
-   * Returns whether the latest answer with new blocks left few to commit. The end of a long answer
-   * shows nothing, since the log has grown during its replay.
-   */
-  boolean isNearTip() {
-    return isNearTip;
   }
 
   void poll(boolean isLeaderSilent) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -8,6 +9,7 @@ import org.zinnia.tierlog.core.port.BlockStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.service.DiskTrust;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneChain;
 import org.zinnia.tierlog.protocol.Checks;
@@ -91,17 +93,45 @@ final class BlockProcessor {
             isBoundary ? List.copyOf(path.subList(1, path.size())) : List.of(),
             log.batches(),
             log.runs());
-    diskTrust.inspectBlock(next);
-    if (diskTrust.isFenced()) {
+    if (!appendCommit(block)) {
       return null;
     }
-    store.appendCommit(block);
-    chain.advanceRoot(next.getRef());
-    inbox.removeReached();
     for (int lane = 0; lane < lanes.size(); lane++) {
       lanes.get(lane).onCommitted(next.getBlock().cut().get(lane));
     }
     return block;
+  }
+
+  /**
+   * Appends a committed child of the root whose batches are stored, without the lanes. Returns it
+   * with its runs, or null if it has fenced this process.
+   */
+  @Nullable CommittedBlock commitCopiedBlock(
+      CommittedBlock copied, IntFunction<List<HeldBatch>> batchesByLane) {
+    Proposal proposal = copied.proposal();
+    LogState log = chain.sequenceBatches(proposal.getBlock().cut(), batchesByLane);
+    Checks.checkState(
+        log.logSize() == copied.getCheckpoint().logSize()
+            && log.accumulator().computeRoot().equals(copied.getCheckpoint().logRoot()),
+        "this replica computes another log than committed %s",
+        proposal);
+    chain.add(proposal, log);
+
+    CommittedBlock block =
+        new CommittedBlock(
+            proposal, copied.certificate(), copied.descendants(), log.batches(), log.runs());
+    return appendCommit(block) ? block : null;
+  }
+
+  private boolean appendCommit(CommittedBlock block) {
+    diskTrust.inspectBlock(block.proposal());
+    if (diskTrust.isFenced()) {
+      return false;
+    }
+    store.appendCommit(block);
+    chain.advanceRoot(block.proposal().getRef());
+    inbox.removeReached();
+    return true;
   }
 
   /**

@@ -199,7 +199,7 @@ final class BlockRules {
     }
     String changeFault = change == null ? null : change.findFault(epoch, checkpoint.timestampMs());
     if (changeFault != null) {
-      return "its governance record or promotion is invalid: " + changeFault;
+      return "its configuration change is invalid: " + changeFault;
     }
     LaneEvidence evidence = block.evidence();
     if (evidence != null

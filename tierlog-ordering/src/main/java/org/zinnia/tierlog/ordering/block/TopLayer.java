@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.ordering.TierHost;
 import org.zinnia.tierlog.ordering.TierServices;
@@ -27,10 +29,12 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -55,6 +59,7 @@ public final class TopLayer extends TierHost {
   private final EvidencePool evidencePool;
   private final GovernancePool governancePool;
   private final PromotionPool promotionPool;
+  private final MemberRecordPool memberRecordPool;
   private final BlockBuilder builder;
   private final StatusReporter reporter;
   private final StatusProbe probe;
@@ -111,6 +116,7 @@ public final class TopLayer extends TierHost {
             services.misbehavior(),
             epoch);
     this.promotionPool = new PromotionPool(services.misbehavior(), epoch);
+    this.memberRecordPool = new MemberRecordPool(services.misbehavior(), epoch);
     this.builder =
         new BlockBuilder(
             services.clock(),
@@ -122,8 +128,7 @@ public final class TopLayer extends TierHost {
             rules,
             statuses,
             evidencePool,
-            governancePool,
-            promotionPool,
+            this::findConfigurationChange,
             executedStates);
     this.reporter = new StatusReporter(services.clock(), epoch, lanes, executedStates);
     this.probe = new StatusProbe(services.clock(), services.outbox(), epoch, lanes, statuses);
@@ -237,9 +242,7 @@ public final class TopLayer extends TierHost {
   }
 
   public void onMessage(int sender, PeerMessage.Scoped message) {
-    if (!isVoter() && !(message instanceof PeerMessage.BlockResponse)) {
-      return;
-    }
+
     switch (message) {
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
           acceptProposal(sender, sender, propose);
@@ -259,6 +262,8 @@ public final class TopLayer extends TierHost {
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.PromotionRequest request ->
           promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
+      case PeerMessage.MemberRecordReport report ->
+          memberRecordPool.onReport(sender, report.record(), getCheckpoint());
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
       case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
@@ -322,22 +327,36 @@ public final class TopLayer extends TierHost {
     return block;
   }
 
-  /** Returns false for a learner, and for a member that replays an epoch before its admission. */
-  public boolean isVoter() {
-    return epoch.getValidators().contains(services.outbox().getSelf());
+  /** Does the same in a replica without a vote, whose lanes and engines do not run. */
+  public @Nullable CommittedBlock commitCopiedBlock(
+      CommittedBlock copied, IntFunction<List<HeldBatch>> batchesByLane) {
+    return processor.commitCopiedBlock(copied, batchesByLane);
   }
 
-  /** Returns whether a replica that only pulls blocks keeps up with the log. */
-  public boolean isNearTip() {
-    return fetcher.isNearTip() && !isCatchingUp();
+  /** Takes a commit certificate of this epoch, which shows how far the log lags. */
+  public void onVerifiedCommit(QuorumCertificate certificate) {
+    inbox.addCommit(certificate);
+  }
+
+  public ProposalRef getCommittedRef() {
+    return chain.getRoot();
+  }
+
+  public List<LaneTip> getCommittedCut() {
+    return chain.getRootBlock().log().cut();
+  }
+
+  /**
+   * Returns the change, if any, that a block with the timestamp {@code timestampMs} should hold.
+   */
+  private @Nullable ConfigurationChange findConfigurationChange(long timestampMs) {
+    ConfigurationChange change = governancePool.findRecord(timestampMs);
+    change = change != null ? change : promotionPool.findPromotion(timestampMs);
+    return change != null ? change : memberRecordPool.findBatch(timestampMs);
   }
 
   public void poll() {
-    if (!isVoter()) {
-      // The engine only verifies the certificates of the pulled blocks.
-      fetcher.pollAsLearner();
-      return;
-    }
+
     if (inbox.getLowestCommit() == null) {
       processor.validateBlocks(engine.getHighestCertificate().getProposal());
     }
@@ -367,6 +386,7 @@ public final class TopLayer extends TierHost {
       reports.addAll(governancePool.listReports(getCheckpoint()));
       reports.addAll(evidencePool.listReports());
       reports.addAll(promotionPool.listReports(getCheckpoint()));
+      reports.addAll(memberRecordPool.listReports(getCheckpoint()));
     }
     boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
     boolean isStateOverdue =

@@ -285,11 +285,27 @@ public record Configuration(
     return Stream.concat(listActiveMembers().stream(), observers.listIds().stream()).toList();
   }
 
-  /** Returns the node id of one site of {@code member}: the member's own, or its standby's. */
-  public int getSiteId(int member, boolean isSecondary) {
-    return observers.switchedMembers().contains(member) == isSecondary
-        ? member
-        : NodeIds.getStandbyId(member);
+  /**
+   * Returns the id by which peers know a process. Its {@code siteId} never changes: that of a
+   * primary site is its member's, and that of a secondary site or an observer is its {@link
+   * ObserverChange#id}.
+   */
+  public int getNodeId(int siteId) {
+    int owner = NodeIds.getOwner(siteId);
+    if (!observers.switchedMembers().contains(owner) || NodeIds.isMemberAuthorized(siteId)) {
+      return siteId;
+    }
+    return siteId == owner ? NodeIds.getStandbyId(owner) : owner;
+  }
+
+  /**
+   * Returns the description of a site or an observer, whichever site votes, or null if it is not
+   * listed.
+   */
+  public @Nullable Member findSite(int siteId) {
+    return siteId < memberships.size()
+        ? memberships.get(siteId).member()
+        : observers.descriptions().get(siteId);
   }
 
   /** Returns the descriptions of all current and removed members, indexed by id. */

@@ -54,6 +54,18 @@ public final class NodeIds {
     return id >= FIRST_INDEPENDENT ? id : id % Limits.MAX_MEMBERS;
   }
 
+  /**
+   * Returns the member that a secondary site can vote for, and any other {@code siteId} unchanged.
+   */
+  public static int getVoterId(int siteId) {
+    return isStandby(siteId) ? getOwner(siteId) : siteId;
+  }
+
+  /** Like {@link #formatNode}, for the id under which a process is listed. */
+  public static String formatSite(int siteId) {
+    return isStandby(siteId) ? "secondary site of member " + getOwner(siteId) : formatNode(siteId);
+  }
+
   /** Returns {@code member 2} or {@code observer 2002}. */
   public static String formatNode(int id) {
     return (isObserver(id) ? "observer " : "member ") + id;

@@ -59,7 +59,7 @@ public record ClientToken(int member, int keyIndex, int replica, long expiresAtM
         expiresAtMs,
         wallClockMs);
     InvalidProofException.checkProof(
-        epoch.getConfiguration().isActive(member), "the token is of unknown member %d", member);
+        epoch.getConfiguration().hasNode(member), "the token is of unknown member %d", member);
     Bytes key = epoch.getConfiguration().findClientKey(member, keyIndex);
     InvalidProofException.checkProof(
         key != null

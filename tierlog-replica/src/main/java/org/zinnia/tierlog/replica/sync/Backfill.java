@@ -43,6 +43,9 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 public final class Backfill {
   private static final int TIMEOUTS_PER_TURN = 4;
 
+  /** An observer's own source spares the voters, but must not delay the history for ever. */
+  private static final int TIMEOUTS_PER_PREFERRED_TURN = 4096;
+
   /** A range gives way to the next after this many rounds of requests without progress. */
   private static final int MAX_STALLED_ROUNDS = 2;
 
@@ -112,7 +115,8 @@ public final class Backfill {
     this.epochs = epochs;
     this.store = store;
     this.listener = listener;
-    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
+    this.sources =
+        new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
     this.pacer = new BackfillPacer(options.backfillBytesPerSecond(), clock::getQueueDelayUs);
 
     this.verifier = new CommitVerifier(epochs);
@@ -215,7 +219,9 @@ public final class Backfill {
     if (current.isComplete() || current.needsRuns()) {
       clock.requestPoll();
     } else if (sources.isReady() && clock.isDue(pacer.getAvailableAtMs())) {
-      sources.limitTurn(TIMEOUTS_PER_TURN * getTimeoutMs());
+      sources.limitTurn(
+          (sources.isSourcePreferred() ? TIMEOUTS_PER_PREFERRED_TURN : TIMEOUTS_PER_TURN)
+              * getTimeoutMs());
       sources.sendRequest(current.createRequest());
       hasProgressed = false;
       requestsSinceProgress++;

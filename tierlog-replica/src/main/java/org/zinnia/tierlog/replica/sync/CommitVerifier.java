@@ -51,6 +51,9 @@ final class CommitVerifier {
 
   private boolean addClaim(int sender, Proposal block) {
     Epoch epoch = epochs.getLatestEpoch();
+    if (!epoch.getConfiguration().isVoter(sender)) {
+      return false;
+    }
     if (epoch.getNumber() != epochNumber) {
       epochNumber = epoch.getNumber();
       claimsByHeight.clear();

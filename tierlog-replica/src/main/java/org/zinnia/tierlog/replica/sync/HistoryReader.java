@@ -132,6 +132,12 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     return computeCost(answer.blocks());
   }
 
+  long sendFollowedBlocks(int peer, long height) {
+    Blocks answer = readBlocks(height, null);
+    network.send(peer, new PeerMessage.Sync(new SyncMessage.FollowResponse(answer)));
+    return computeCost(answer.blocks());
+  }
+
   long sendBackfillBatches(int peer, BatchesRequest request) {
     try {
       return sendOrderedBatches(peer, request);

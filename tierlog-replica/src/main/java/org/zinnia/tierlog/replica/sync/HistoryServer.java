@@ -204,6 +204,8 @@ public final class HistoryServer {
           case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
           case SyncMessage.BlocksRequest(long height) ->
               () -> reader.sendBackfillBlocks(peer, height);
+          case SyncMessage.FollowRequest _ ->
+              throw new IllegalArgumentException("a FollowRequest is for the FeedServer");
           case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
           case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
           case SyncMessage.ListedBatchRequest batch ->

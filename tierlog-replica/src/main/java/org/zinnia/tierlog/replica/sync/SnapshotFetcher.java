@@ -94,7 +94,8 @@ public final class SnapshotFetcher {
     this.store = store;
     this.states = states;
     this.options = options;
-    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
+    this.sources =
+        new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
     this.laterEpochExpiry = new Deadline(clock);
     this.replayEnd = new Deadline(clock);
     this.stallDeadline = new Deadline(clock);

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica.sync;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -30,8 +31,11 @@ final class SourceRotation {
   private final MisbehaviorRecord misbehavior;
 
   private final List<Integer> peers = new ArrayList<>();
+
   private final Deadline deadline;
   private SyncMessage.@Nullable Request request;
+  private Function<Configuration, List<Integer>> preferenceFinder = _ -> List.of();
+  private List<Integer> preferredPeers = List.of();
   private int sourceIndex;
   private int timeoutCount;
   private long turnStartMs;
@@ -55,6 +59,13 @@ final class SourceRotation {
     this.deadline = new Deadline(clock);
   }
 
+  /** Gives the first turns to the nodes that feed this replica while it is an observer. */
+  SourceRotation preferFeedSources(SyncOptions options) {
+    preferenceFinder =
+        configuration -> options.listPreferredSources(configuration, outbox.getSelf());
+    return this;
+  }
+
   /** Returns whether the next request may be sent. */
   boolean isReady() {
     return request == null && deadline.hasExpired();
@@ -70,6 +81,9 @@ final class SourceRotation {
       peers.remove(Integer.valueOf(outbox.getSelf()));
       sourceIndex = 0;
       Collections.shuffle(peers, random);
+      preferredPeers = preferenceFinder.apply(configuration);
+      peers.removeAll(preferredPeers);
+      peers.addAll(0, preferredPeers);
       turnStartMs = clock.getNowMs();
     }
     return getSource();
@@ -143,6 +157,11 @@ final class SourceRotation {
     if (clock.getNowMs() - turnStartMs >= turnMs) {
       startNextTurn(0);
     }
+  }
+
+  /** Returns whether the source is one that feeds this observer. */
+  boolean isSourcePreferred() {
+    return !peers.isEmpty() && preferredPeers.contains(getSource());
   }
 
   private int getSource() {

@@ -1,7 +1,10 @@
 package org.zinnia.tierlog.replica.sync;
 
+import java.util.List;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 
 /**
@@ -13,13 +16,16 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  * @param peerBytesPerSecond the limit on the old history that this replica serves to one peer, and
  *     separately on the recent batches and blocks
  * @param totalBytesPerSecond those two limits for all peers together
+ * @param sources the nodes that feed this one while it is an observer, best first, or none for the
+ *     default
  */
 public record SyncOptions(
     int snapshotLagBlocks,
     int stateRangeBytes,
     int backfillBytesPerSecond,
     int peerBytesPerSecond,
-    int totalBytesPerSecond) {
+    int totalBytesPerSecond,
+    List<Integer> sources) {
 
   /** Replaying this much log time at full load takes about as long as a large snapshot. */
   private static final int SNAPSHOT_LAG_MS = 30_000;
@@ -39,12 +45,42 @@ public record SyncOptions(
         SyncMessage.StateRequest.MAX_LENGTH,
         32 << 20,
         64 << 20,
-        128 << 20);
+        128 << 20,
+        List.of());
   }
 
   /** Returns options under which a short simulation loads snapshots in several ranges. */
   public SyncOptions withSnapshots(int lagBlocks, int rangeBytes, int backfillRate) {
     return new SyncOptions(
-        lagBlocks, rangeBytes, backfillRate, peerBytesPerSecond, totalBytesPerSecond);
+        lagBlocks,
+        rangeBytes,
+        backfillRate,
+        peerBytesPerSecond,
+        totalBytesPerSecond,
+        sources);
+  }
+
+  public SyncOptions withSources(List<Integer> nodes) {
+    return new SyncOptions(
+        snapshotLagBlocks,
+        stateRangeBytes,
+        backfillBytesPerSecond,
+        peerBytesPerSecond,
+        totalBytesPerSecond,
+        List.copyOf(nodes));
+  }
+
+  /**
+   * Returns the nodes that {@code self} asks before any voter. By default a bank feeds its own
+   * observers, from its standby if it has one.
+   */
+  public List<Integer> listPreferredSources(Configuration configuration, int self) {
+    if (!NodeIds.isObserver(self)) {
+      return List.of();
+    }
+    int owner = NodeIds.getOwner(self);
+    List<Integer> nodes =
+        sources.isEmpty() && owner != self ? List.of(NodeIds.getStandbyId(owner), owner) : sources;
+    return nodes.stream().filter(node -> node != self && configuration.hasNode(node)).toList();
   }
 }

@@ -11,13 +11,17 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -26,10 +30,10 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
- * Admits a call if its token is valid, the replica is active, and the member has quota left.
- * GetBoundaries needs neither of the first two: every receipt shows the same certificates.
- * ProveFreshness needs no token: its blocks hold no instruction, and governance officers have no
- * client key.
+ * Admits a call if its token is valid, the replica is active, and the member has quota left. An
+ * observer serves only its owner, and only reads. GetBoundaries needs neither of the first two:
+ * every receipt shows the same certificates. ProveFreshness needs no token: its blocks hold no
+ * instruction, and governance officers have no client key.
  */
 final class AccessInterceptor implements ServerInterceptor {
   private static final Context.Key<MemberQuota> CALLER = Context.key("tierlog-caller");
@@ -40,15 +44,28 @@ final class AccessInterceptor implements ServerInterceptor {
   /** The member id under which all calls without a valid token share one quota. */
   private static final int ANONYMOUS = -1;
 
+  /** What any caller may ask of any node. None of it reveals the log's content. */
+  private static final Set<String> METADATA_METHODS =
+      listNames(
+          LogGrpc.getGetStatusMethod(),
+          LogGrpc.getGetBoundariesMethod(),
+          LogGrpc.getProveFreshnessMethod());
+
+  private static final Set<String> VOTER_METHODS =
+      listNames(
+          LogGrpc.getSubmitMethod(),
+          LogGrpc.getSubmitGovernanceMethod(),
+          LogGrpc.getRecoverMethod());
+
   private final EpochChain epochs;
-  private final int ownMember;
+  private final int siteId;
   private final BooleanSupplier isActive;
   private final ApiLimits limits;
   private final Map<Integer, MemberQuota> quotas = new ConcurrentHashMap<>();
 
-  AccessInterceptor(EpochChain epochs, int ownMember, BooleanSupplier isActive, ApiLimits limits) {
+  AccessInterceptor(EpochChain epochs, int siteId, BooleanSupplier isActive, ApiLimits limits) {
     this.epochs = epochs;
-    this.ownMember = ownMember;
+    this.siteId = siteId;
     this.isActive = isActive;
     this.limits = limits;
   }
@@ -68,9 +85,10 @@ final class AccessInterceptor implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     MethodDescriptor<Q, R> method = call.getMethodDescriptor();
     boolean isBoundaryQuery = isMethod(method, LogGrpc.getGetBoundariesMethod());
+    int ownMember = epochs.getLatestEpoch().getConfiguration().getNodeId(siteId);
     Caller caller;
     try {
-      caller = authenticateCaller(headers);
+      caller = authenticateCaller(headers, ownMember);
       IntConsumer listener = call.getAttributes().get(LogService.CALLER_LISTENER);
       if (listener != null) {
         listener.accept(caller.member());
@@ -81,6 +99,11 @@ final class AccessInterceptor implements ServerInterceptor {
       }
       caller = new Caller(ANONYMOUS, () -> false);
     }
+    String denial = findDenial(caller.member(), ownMember, method.getFullMethodName());
+    if (denial != null) {
+      return refuseCall(call, Status.PERMISSION_DENIED, denial);
+    }
+
     MemberQuota quota =
         quotas.computeIfAbsent(caller.member(), member -> MemberQuota.create(member, limits));
     boolean isAboutRecovery =
@@ -121,9 +144,31 @@ final class AccessInterceptor implements ServerInterceptor {
     return method.getFullMethodName().equals(expected.getFullMethodName());
   }
 
+  private static Set<String> listNames(MethodDescriptor<?, ?>... methods) {
+    return Stream.of(methods)
+        .map(MethodDescriptor::getFullMethodName)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static @Nullable String findDenial(int caller, int ownId, String method) {
+    if (METADATA_METHODS.contains(method)) {
+      return null;
+    }
+    if (NodeIds.isObserver(caller) && caller != ownId) {
+      return "a key of observer %d reads only from that observer".formatted(caller);
+    }
+    if (!NodeIds.isObserver(ownId)) {
+      return null;
+    }
+    if (caller != ownId && caller != NodeIds.getOwner(ownId)) {
+      return "observer %d does not serve member %d".formatted(ownId, caller);
+    }
+    return VOTER_METHODS.contains(method) ? "observer %d serves only reads".formatted(ownId) : null;
+  }
+
   private record Caller(int member, BooleanSupplier isAuthorized) {}
 
-  private Caller authenticateCaller(Metadata headers) {
+  private Caller authenticateCaller(Metadata headers, int ownMember) {
     byte[] encoding = headers.get(ClientToken.METADATA_KEY);
     if (encoding == null) {
       throw new InvalidProofException(

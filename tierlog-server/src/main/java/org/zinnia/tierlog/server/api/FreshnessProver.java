@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -73,6 +74,7 @@ final class FreshnessProver {
 
   private final EpochChain epochs;
   private final ReplicaHandle replica;
+  private final FreshnessProxy proxy;
   private final Map<Integer, Long> nextStartNsByMember = new HashMap<>();
   private final Deque<Round> startedRounds = new ArrayDeque<>();
   private Round openRound = new Round();
@@ -81,11 +83,24 @@ final class FreshnessProver {
   FreshnessProver(EpochChain epochs, ReplicaHandle replica) {
     this.epochs = epochs;
     this.replica = replica;
+    this.proxy = new FreshnessProxy(epochs, replica);
+  }
+
+  /** Returns the shortest time between two rounds that one caller starts. */
+  static long getRoundIntervalNs(Epoch epoch) {
+    return TimeUnit.SECONDS.toNanos(epoch.getValidators().getSize()) / MAX_ROUNDS_PER_S;
+  }
+
+  void close() {
+    proxy.close();
   }
 
   /** Blocks for the answer, or returns null once {@link System#nanoTime} passes the deadline. */
   @Nullable ProveFreshnessResponse proveFreshness(int member, Nonce clientNonce, long deadlineNs)
       throws InterruptedException {
+    if (replica.getStatus().isObserver()) {
+      return proxy.proveFreshness(clientNonce, deadlineNs);
+    }
     Hash leaf = FreshnessProof.computeLeafHash(clientNonce);
     Round round = awaitCommittedRound(member, leaf, deadlineNs);
     if (round == null) {
@@ -100,8 +115,7 @@ final class FreshnessProver {
 
   /** Returns whether a round that is newer than this call has committed by the deadline. */
   boolean commitFreshNonce(long deadlineNs) throws InterruptedException {
-    Hash leaf = FreshnessProof.computeLeafHash(Nonce.draw(new SecureRandom()));
-    return awaitCommittedRound(READINESS_CHECK, leaf, deadlineNs) != null;
+    return proveFreshness(READINESS_CHECK, Nonce.draw(new SecureRandom()), deadlineNs) != null;
   }
 
   /** Returns whether {@link #onCommitted} needs the next block. It takes no lock. */
@@ -172,10 +186,9 @@ final class FreshnessProver {
   }
 
   private void startRound(int member, long nowNs) {
-    int replicaCount = epochs.getLatestEpoch().getValidators().getSize();
+
     if (member != READINESS_CHECK) {
-      nextStartNsByMember.put(
-          member, nowNs + TimeUnit.SECONDS.toNanos(replicaCount) / MAX_ROUNDS_PER_S);
+      nextStartNsByMember.put(member, nowNs + getRoundIntervalNs(epochs.getLatestEpoch()));
     }
     Round round = openRound;
     openRound = new Round();

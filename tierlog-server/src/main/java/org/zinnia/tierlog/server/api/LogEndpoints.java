@@ -28,6 +28,8 @@ import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
+import org.zinnia.tierlog.protocol.api.PrepareSiteSwitchRequest;
+import org.zinnia.tierlog.protocol.api.PrepareSiteSwitchResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.QueryStateRequest;
@@ -43,6 +45,8 @@ import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceResponse;
+import org.zinnia.tierlog.protocol.api.SubmitMemberRecordRequest;
+import org.zinnia.tierlog.protocol.api.SubmitMemberRecordResponse;
 import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -214,6 +218,19 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   }
 
   @Override
+  public void prepareSiteSwitch(
+      PrepareSiteSwitchRequest request, StreamObserver<PrepareSiteSwitchResponse> response) {
+    startUnaryRead(
+        (_, _) -> new MemberRecordHandler(replica).prepareSiteSwitch(), request, response);
+  }
+
+  @Override
+  public void submitMemberRecord(
+      SubmitMemberRecordRequest request, StreamObserver<SubmitMemberRecordResponse> response) {
+    startUnaryRead(new MemberRecordHandler(replica)::submitRecord, request, response);
+  }
+
+  @Override
   public void recover(RecoverRequest request, StreamObserver<RecoverResponse> response) {
     startUnaryRead(new RecoveryHandler(epochs, replica)::answerRequest, request, response);
   }
@@ -223,7 +240,8 @@ final class LogEndpoints implements LogGrpc.AsyncService {
     ReplicaStatus status = replica.getStatus();
     response.onNext(
         GetStatusResponse.newBuilder()
-            .setMember(ownMember)
+            .setMember(epochs.getLatestEpoch().getConfiguration().getNodeId(ownMember))
+            .setFeedSource(status.feed() == null ? -1 : status.feed().source())
             .setEpoch(status.epoch())
             .setEpochSeed(WireBytes.encodeField(status.epochSeed()))
             .setLane(status.lane())

@@ -180,13 +180,14 @@ public final class LogService implements BindableService, AutoCloseable {
   @Override
   public void close() {
     reads.close();
+    freshness.close();
     // Not interrupted: the thread may be reading a file channel, which an interrupt would close.
     submitThread.shutdown();
   }
 
   private boolean isServing() {
     ReplicaStatus status = replica.getStatus();
-    return !submitThread.isShutdown() && status.isActive() && status.diskFault() == null;
+    return !submitThread.isShutdown() && status.isServing() && status.diskFault() == null;
   }
 
   private void queueProgress() {

@@ -5,10 +5,13 @@ import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 
 /** The client API's access to the protocol thread. Any thread may call it, and no call blocks. */
 public interface ReplicaHandle {
@@ -29,6 +32,14 @@ public interface ReplicaHandle {
    * if there is one.
    */
   CompletableFuture<Optional<String>> submitGovernance(GovernanceRecord record);
+
+  /** Queues a call of the replica's {@code prepareSiteSwitch}. */
+  CompletableFuture<Optional<SiteSwitch>> prepareSiteSwitch();
+
+  /** Like {@link #submitGovernance}, for a member's own record. */
+  CompletableFuture<Optional<String>> submitMemberRecord(MemberRecord record);
+
+  NodeIdentity getIdentity();
 
   /** Queues a call of the replica's {@code createRecoveryReport}. */
   CompletableFuture<RecoveryReport> createRecoveryReport();

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.json.JsonErrors;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.s3.S3Location;
@@ -29,7 +30,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * One replica's local settings, kept in a TOML file. Everything that replicas must agree on is in
  * the genesis instead.
  *
- * @param member the replica's member id
+ * @param member the replica's member id, or one of the {@link NodeIds} for a secondary site or an
+ *     observer
  * @param peerListenAddress null to listen on the member's peer address in the genesis
  * @param clientListenAddress null to listen on the member's client address in the genesis
  * @param monitoringListenAddress null to serve no metrics and no health checks
@@ -37,6 +39,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param bootstrapAddress a replica's client address to fetch the epoch boundaries from at each
  *     start, or null
  * @param segmentMib the size at which a segment of the log is sealed
+ * @param sources the ids of the nodes that feed it while it has no vote, best first, or none for
+ *     the default
  */
 public record ReplicaConfig(
     int member,
@@ -49,12 +53,16 @@ public record ReplicaConfig(
     LogFormat logFormat,
     @Nullable ArchiveConfig archive,
     @Nullable Address bootstrapAddress,
-    int segmentMib) {
+    int segmentMib,
+    List<Integer> sources) {
   /** Also the default. */
   public static final int MAX_SEGMENT_MIB = 1024;
 
   private static final String SEGMENT_MIB = "segment_mib";
   private static final String MEMBER = "member";
+  private static final String SITE = "site";
+  private static final String OBSERVER = "observer";
+  private static final String SOURCES = "sources";
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
   private static final String DATA_DIRECTORY = "data_directory";
@@ -66,6 +74,9 @@ public record ReplicaConfig(
   private static final List<String> KEYS =
       List.of(
           MEMBER,
+          SITE,
+          OBSERVER,
+          SOURCES,
           GENESIS_FILE,
           KEY_DIRECTORY,
           DATA_DIRECTORY,
@@ -82,7 +93,9 @@ public record ReplicaConfig(
   private static final TomlMapper MAPPER = new TomlMapper();
 
   public ReplicaConfig {
-    Checks.checkRange(MEMBER, member, 0, Limits.MAX_MEMBERS - 1);
+    Checks.checkRange(MEMBER, member, 0, NodeIds.MAX_ID);
+    sources.forEach(source -> Checks.checkRange("an id in " + SOURCES, source, 0, NodeIds.MAX_ID));
+    sources = List.copyOf(sources);
     Checks.checkRange(SEGMENT_MIB, segmentMib, 1, MAX_SEGMENT_MIB);
   }
 
@@ -99,7 +112,8 @@ public record ReplicaConfig(
         LogFormat.TEXT,
         null,
         null,
-        MAX_SEGMENT_MIB);
+        MAX_SEGMENT_MIB,
+        List.of());
   }
 
   public ReplicaConfig withListenAddresses(
@@ -115,7 +129,8 @@ public record ReplicaConfig(
         logFormat,
         archive,
         bootstrapAddress,
-        segmentMib);
+        segmentMib,
+        sources);
   }
 
   public ReplicaConfig withArchive(ArchiveConfig newArchive) {
@@ -130,7 +145,8 @@ public record ReplicaConfig(
         logFormat,
         newArchive,
         bootstrapAddress,
-        segmentMib);
+        segmentMib,
+        sources);
   }
 
   public ReplicaConfig withSegmentMib(int newSegmentMib) {
@@ -145,7 +161,8 @@ public record ReplicaConfig(
         logFormat,
         archive,
         bootstrapAddress,
-        newSegmentMib);
+        newSegmentMib,
+        sources);
   }
 
   public StoreOptions createStoreOptions() {
@@ -185,14 +202,18 @@ public record ReplicaConfig(
 
   /** Writes the paths as they are, so a directory tree with relative ones can be moved. */
   public void write(Path file) throws IOException {
+    int voterId = NodeIds.getVoterId(member);
+    boolean isObserver = NodeIds.isObserver(voterId);
     ObjectNode table =
         MAPPER
             .createObjectNode()
-            .put(MEMBER, member)
+            .put(isObserver ? OBSERVER : MEMBER, voterId)
             .put(GENESIS_FILE, genesisFile.toString())
             .put(KEY_DIRECTORY, keyDirectory.toString())
             .put(DATA_DIRECTORY, dataDirectory.toString())
             .put(LOG_FORMAT, logFormat.name().toLowerCase(Locale.ROOT));
+    putOptional(table, SITE, NodeIds.isStandby(member) ? "secondary" : null);
+    sources.forEach(source -> table.withArrayProperty(SOURCES).add(source));
     putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
@@ -244,7 +265,7 @@ public record ReplicaConfig(
     for (String key : table.propertyNames()) {
       Checks.checkArgument(KEYS.contains(key), "unknown key %s, expected one of %s", key, KEYS);
     }
-    int member = getInteger(table, MEMBER);
+    int member = parseSiteId(table);
     Path genesisFile = getPath(table, GENESIS_FILE, file);
     Path keyDirectory = getPath(table, KEY_DIRECTORY, file);
     Path dataDirectory = getPath(table, DATA_DIRECTORY, file);
@@ -268,7 +289,42 @@ public record ReplicaConfig(
         findValue(table, LOG_FORMAT, LogFormat::parse).orElse(LogFormat.TEXT),
         parseArchive(table, file),
         findValue(table, BOOTSTRAP_ADDRESS, Address::parse).orElse(null),
-        table.has(SEGMENT_MIB) ? getInteger(table, SEGMENT_MIB) : MAX_SEGMENT_MIB);
+        table.has(SEGMENT_MIB) ? getInteger(table, SEGMENT_MIB) : MAX_SEGMENT_MIB,
+        parseSources(table));
+  }
+
+  private static int parseSiteId(JsonNode table) {
+    if (table.has(OBSERVER)) {
+      Checks.checkArgument(
+          !table.has(MEMBER) && !table.has(SITE),
+          "expected either %s, or %s and %s",
+          OBSERVER,
+          MEMBER,
+          SITE);
+      int id = getInteger(table, OBSERVER);
+      Checks.checkRange(OBSERVER, id, NodeIds.listObserverIds(0).getFirst(), NodeIds.MAX_ID);
+      return id;
+    }
+
+    int member = getInteger(table, MEMBER);
+    Checks.checkRange(MEMBER, member, 0, Limits.MAX_MEMBERS - 1);
+    String site = table.has(SITE) ? getString(table, SITE).toLowerCase(Locale.ROOT) : "primary";
+    Checks.checkArgument(
+        List.of("primary", "secondary").contains(site),
+        "%s is %s, expected primary or secondary",
+        SITE,
+        site);
+    return site.equals("primary") ? member : NodeIds.getStandbyId(member);
+  }
+
+  private static List<Integer> parseSources(JsonNode table) {
+    JsonNode list = table.path(SOURCES);
+    Checks.checkArgument(
+        list.isMissingNode() || (list.isArray() && list.valueStream().allMatch(JsonNode::isInt)),
+        "%s is %s, expected a list of ids such as [1002, 2]",
+        SOURCES,
+        list);
+    return list.valueStream().map(JsonNode::intValue).toList();
   }
 
   private static @Nullable ArchiveConfig parseArchive(JsonNode table, Path file) {

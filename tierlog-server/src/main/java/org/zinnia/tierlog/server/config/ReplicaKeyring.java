@@ -11,10 +11,10 @@ import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.ReplicaKeys;
-import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -25,7 +25,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * therefore needs no restart. Thread-safe.
  */
 public final class ReplicaKeyring implements Keyring {
-  private final int member;
+  private final int siteId;
   private final Path keyDirectory;
   private final Crypto crypto;
 
@@ -34,8 +34,8 @@ public final class ReplicaKeyring implements Keyring {
 
   private final Map<Long, ReplicaKeys> keysByConfiguration = new ConcurrentHashMap<>();
 
-  public ReplicaKeyring(int member, Path keyDirectory, Crypto crypto) {
-    this.member = member;
+  public ReplicaKeyring(int siteId, Path keyDirectory, Crypto crypto) {
+    this.siteId = siteId;
     this.keyDirectory = keyDirectory;
     this.crypto = crypto;
   }
@@ -48,7 +48,12 @@ public final class ReplicaKeyring implements Keyring {
 
   @Override
   public int member() {
-    return member;
+    return NodeIds.getVoterId(siteId);
+  }
+
+  @Override
+  public int getSiteId() {
+    return siteId;
   }
 
   /** A call of {@link #loadCredentials} must have succeeded before. */
@@ -78,13 +83,15 @@ public final class ReplicaKeyring implements Keyring {
    */
   public synchronized ReplicaCredentials loadCredentials(Configuration configuration)
       throws IOException {
-    Checks.checkArgument(
-        member < configuration.memberships().size(),
-        "configuration %d has no member %d; a new member starts once the record that adds it is in effect",
-        configuration.number(),
-        member);
+    Member description = configuration.findSite(siteId);
+    if (description == null) {
+      throw loaded.isEmpty() || !NodeIds.isObserver(siteId)
+          ? new IllegalArgumentException(
+              "configuration %d has no %s; it starts once the record that adds it is in effect"
+                  .formatted(configuration.number(), NodeIds.formatSite(siteId)))
+          : new ReplacedKeysException(siteId);
+    }
 
-    Member description = configuration.getMember(member);
     ReplicaCredentials credentials = loaded.get(description.listReplicaKeys());
     if (credentials == null) {
       try {
@@ -92,7 +99,7 @@ public final class ReplicaKeyring implements Keyring {
       } catch (IllegalArgumentException e) {
         throw loaded.isEmpty()
             ? e
-            : new ReplacedKeysException(member, configuration.number(), keyDirectory, e);
+            : new ReplacedKeysException(siteId, configuration.number(), keyDirectory, e);
       }
       loaded.put(description.listReplicaKeys(), credentials);
     }
@@ -116,13 +123,13 @@ public final class ReplicaKeyring implements Keyring {
 
   private ReplicaCredentials readCredentials(Member description) throws IOException {
     try {
-      return ReplicaCredentials.load(keyDirectory, member, description, crypto);
+      return ReplicaCredentials.load(keyDirectory, member(), description, crypto);
     } catch (IOException | IllegalArgumentException e) {
       Path next = resolveNextDirectory(keyDirectory);
       if (!Files.isDirectory(next)) {
         throw e;
       }
-      return ReplicaCredentials.load(next, member, description, crypto);
+      return ReplicaCredentials.load(next, member(), description, crypto);
     }
   }
 

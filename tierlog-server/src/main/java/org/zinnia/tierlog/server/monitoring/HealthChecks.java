@@ -102,6 +102,11 @@ public final class HealthChecks {
     if (status.findFault().isPresent()) {
       return status.findFault();
     }
+    if (status.isObserver()) {
+      return status.isServing()
+          ? checkCommitAge(status, monotonicMs)
+          : Optional.of("catching up at height " + status.checkpoint().height());
+    }
     if (status.lifecycle() == ReplicaLifecycle.LEARNER) {
       return Optional.of(
           "a learner at height "
@@ -118,6 +123,10 @@ public final class HealthChecks {
     if (!status.isLaneActive()) {
       return Optional.of("recovering in lane " + status.lane());
     }
+    return checkCommitAge(status, monotonicMs);
+  }
+
+  private static Optional<String> checkCommitAge(ReplicaStatus status, long monotonicMs) {
     // The block's own timestamp is from the leader's clock, which may be minutes off.
     return status.caughtUpAtMs() >= monotonicMs - MAX_COMMIT_AGE_MS
         ? Optional.empty()

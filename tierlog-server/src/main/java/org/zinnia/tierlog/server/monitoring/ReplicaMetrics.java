@@ -56,6 +56,7 @@ final class ReplicaMetrics {
     ReplicaMetrics metrics = new ReplicaMetrics(registry, replica);
     metrics.addProcessMetrics(member, dataDirectory.toFile());
     metrics.addLogMetrics();
+    metrics.addFeedMetrics();
     metrics.addArchiveMetrics();
     metrics.addLaneMetrics();
     metrics.addLoadMetrics();
@@ -98,6 +99,19 @@ final class ReplicaMetrics {
         "disk_size_bytes",
         "Size of the data directory's file system.",
         sink -> sink.addSample((double) dataDirectory.getTotalSpace()));
+  }
+
+  private void addFeedMetrics() {
+    addStatusMetric(
+        "observer", "1 for an observer or a standby.", status -> toNumber(status.isObserver()));
+    addStatusMetric(
+        "feed_source",
+        "The id of the node that feeds it, or -1 for a voter.",
+        status -> status.feed() == null ? -1 : status.feed().source());
+    addStatusMetric(
+        "feed_lag_blocks",
+        "Committed blocks that a replica without a vote knows to be missing.",
+        status -> status.feed() == null ? 0 : status.feed().lagBlockCount());
   }
 
   private void addLogMetrics() {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.transport;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 
@@ -12,6 +13,9 @@ final class PeerBudgets {
    * The own lane's votes wait for the committee's messages, so those go ahead of relayed batches.
    */
   private static final double OWN_COMMITTEE_WEIGHT = 4;
+
+  /** A member's standby and observers together weigh as much as its replica. */
+  private static final double OBSERVER_WEIGHT = 1.0 / (1 + NodeIds.MAX_OBSERVERS_PER_MEMBER);
 
   /**
    * Four times what receiving the log costs at 500,000 instructions/s. A peer supplies one lane.
@@ -47,10 +51,13 @@ final class PeerBudgets {
   }
 
   private double getWeight(int peer) {
+    if (NodeIds.isObserver(peer)) {
+      return OBSERVER_WEIGHT;
+    }
     Epoch epoch = epochs.getLatestEpoch();
     boolean isOwnCommittee =
         epoch.getValidators().contains(peer)
-            && epoch.getCommittees().get(epoch.getLane(peer)).contains(self);
+            && epoch.getCommittees().get(epoch.getLane(peer)).contains(NodeIds.getVoterId(self));
     return isOwnCommittee ? OWN_COMMITTEE_WEIGHT : 1;
   }
 }

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -38,7 +39,7 @@ final class PeerLink {
   private final LinkGroup group;
   private final SendQueues queues;
   private final int peer;
-  private final Supplier<Address> currentAddress;
+  private final Supplier<@Nullable Address> currentAddress;
   private final TrafficClass trafficClass;
   private final DelayProbe probe;
 
@@ -62,7 +63,7 @@ final class PeerLink {
       LinkGroup group,
       SendQueues queues,
       int peer,
-      Supplier<Address> currentAddress,
+      Supplier<@Nullable Address> currentAddress,
       TrafficClass trafficClass) {
     this.context = context;
     this.group = group;
@@ -235,6 +236,9 @@ final class PeerLink {
 
   private void resolveAddress() {
     Address address = currentAddress.get();
+    if (address == null) {
+      return;
+    }
     String host = address.host();
     boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     // A look-up blocks in native code. On its own thread it delays no other link.
@@ -282,8 +286,12 @@ final class PeerLink {
     if (getLoop().isShuttingDown()) {
       return;
     }
+    Address address = currentAddress.get();
     String name =
-        trafficClass + " connection to member " + peer + " (" + currentAddress.get() + ")";
+        trafficClass
+            + " connection to "
+            + NodeIds.formatNode(peer)
+            + (address == null ? "" : " (" + address + ")");
     context.log().reportClosed(name, cause, redialDelayMs > MIN_REDIAL_DELAY_MS);
 
     if (!isDialDeferred) {

@@ -31,11 +31,14 @@ final class PeerTls {
     this.contexts = createContexts(identity);
   }
 
-  /** Pins the certificates of the other members of {@code configuration}, for later handshakes. */
+  /**
+   * Pins the certificates of the other members and observers of {@code configuration}, for later
+   * handshakes.
+   */
   void setPeers(Configuration configuration) {
     peersByCertificate =
-        configuration.listActiveMembers().stream()
-            .filter(member -> member != self)
+        configuration.listNodes().stream()
+            .filter(member -> member != configuration.getNodeId(self))
             .collect(
                 Collectors.toUnmodifiableMap(
                     member -> configuration.getMember(member).tlsCertificate(), member -> member));

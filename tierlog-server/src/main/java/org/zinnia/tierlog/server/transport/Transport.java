@@ -3,22 +3,26 @@ package org.zinnia.tierlog.server.transport;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.Network;
-import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
@@ -40,6 +44,13 @@ public final class Transport implements Network {
   private final Links controlLinks;
   private final Links bulkLinks;
   private final CoalescingTask flushAfterPoll;
+  private final BitSet linkedPeers = new BitSet();
+
+  /**
+   * The only observers that are dialled. One member alone chooses an observer's address, so an
+   * answer waits for the observer to connect.
+   */
+  private final Set<Integer> askedPeers = ConcurrentHashMap.newKeySet();
 
   /** Replaced only once each of its members has links. */
   private volatile Configuration configuration;
@@ -110,7 +121,7 @@ public final class Transport implements Network {
               bulkLinks.requestFlush();
               controlLinks.requestFlush();
             });
-    addLinks(configuration, 0);
+    addLinks(configuration);
     context.tls().setPeers(configuration);
     epochs.addListener(this::applyConfiguration);
     if (settings.preconnectIntervalMs() > 0) {
@@ -149,10 +160,10 @@ public final class Transport implements Network {
    */
   private void applyConfiguration(Configuration next) {
     Configuration previous = configuration;
-    addLinks(next, previous.memberships().size());
+    addLinks(next);
     configuration = next;
     context.tls().setPeers(next);
-    for (int peer : previous.listActiveMembers()) {
+    for (int peer : previous.listNodes()) {
       if (!next.hasSameReplica(peer, previous)) {
         int delayMs = 2 * next.computeEffectiveParameters().roundTripMs();
         controlLinks.getGroup(peer).disconnectLater(peer, delayMs);
@@ -162,7 +173,7 @@ public final class Transport implements Network {
   }
 
   public void listen(Address address) throws IOException {
-    new PeerListener(context, this::getLink, configuration.memberships().size())
+    new PeerListener(context, this::getLink, configuration.listNodes().size())
         .bind(address, loops.getBulkGroup());
     isListening = true;
   }
@@ -172,11 +183,15 @@ public final class Transport implements Network {
   public void multicast(Collection<Integer> receivers, PeerMessage message) {
     List<Integer> members = new ArrayList<>(receivers);
     Configuration current = configuration;
-    members.removeIf(member -> !current.isActive(member));
+    // After a site switch, the receiver may have become this process itself.
+    int ownId = current.getNodeId(self);
+    members.removeIf(member -> !current.hasNode(member) || member == ownId);
     if (members.isEmpty()) {
       return;
     }
-    Checks.checkArgument(!members.contains(self), "member %d sends a message to itself", self);
+    if (message instanceof PeerMessage.Sync(SyncMessage.Request _)) {
+      askedPeers.addAll(members);
+    }
     Frame frame = Frame.encodeMessage(message);
     if (frame.length() > Frame.PREFIX_BYTES + Limits.MAX_MESSAGE_BYTES) {
       // An answer may be assembled from a peer's input, so its size must not stop the replica.
@@ -262,13 +277,23 @@ public final class Transport implements Network {
     return links;
   }
 
-  private void addLinks(Configuration next, int firstPeer) {
+  private @Nullable Address findDialAddress(int peer) {
+    Configuration current = configuration;
+    boolean mayDial =
+        current.hasNode(peer) && (!NodeIds.isObserver(peer) || askedPeers.contains(peer));
+    return mayDial ? current.getMember(peer).peerAddress() : null;
+  }
+
+  private void addLinks(Configuration next) {
+    List<Integer> nodes = next.listNodes();
+    List<Integer> newPeers = nodes.stream().filter(peer -> !linkedPeers.get(peer)).toList();
+    newPeers.forEach(linkedPeers::set);
     for (TrafficClass trafficClass : TrafficClass.values()) {
       Links links = getLinks(trafficClass);
-      links.queues().extendTo(next.memberships().size());
-      for (int peer : IntStream.range(firstPeer, next.memberships().size()).toArray()) {
+      links.queues().extendTo(nodes.getLast() + 1);
+      for (int peer : newPeers) {
         LinkGroup group = links.getGroup(peer);
-        Supplier<Address> address = () -> configuration.getMember(peer).peerAddress();
+        Supplier<@Nullable Address> address = () -> findDialAddress(peer);
         group.addLink(new PeerLink(context, group, links.queues(), peer, address, trafficClass));
       }
     }

@@ -44,6 +44,8 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
@@ -59,6 +61,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
@@ -268,7 +271,23 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         0,
         0,
         0,
-        List.of());
+        List.of(),
+        null);
+  }
+
+  @Override
+  public CompletableFuture<Optional<SiteSwitch>> prepareSiteSwitch() {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> submitMemberRecord(MemberRecord record) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public NodeIdentity getIdentity() {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,7 +69,8 @@ class ReplicaConfigTest {
             LogFormat.JSON,
             new ArchiveConfig(unusual, 5),
             new Address("node3", 7001),
-            64);
+            64,
+            List.of(1002, 2));
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);
