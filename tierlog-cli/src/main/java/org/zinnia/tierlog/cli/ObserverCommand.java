@@ -26,7 +26,9 @@ import picocli.CommandLine.Parameters;
       ObserverCommand.Promote.class
     })
 final class ObserverCommand {
-  ObserverCommand() {}
+  record ObserverResult(int observer) {}
+
+ObserverCommand() {}
 
   /** {@code tierlog observer add}. */
   @Command(
@@ -34,7 +36,7 @@ final class ObserverCommand {
       sortOptions = false,
       description = "Authorise an observer, and print its id.")
   static final class Add implements Callable<Integer> {
-    record Result(int observer) {}
+    
 
     @Mixin ClientOptions client = new ClientOptions();
     @Mixin Output output = new Output();
@@ -53,7 +55,7 @@ final class ObserverCommand {
                 .member();
         int id = createAdmin(client, context).addObserver(description);
         output.printResult(
-            new Result(id), () -> "%s is observer %d".formatted(description.name(), id));
+            new ObserverResult(id), () -> "%s is observer %d".formatted(description.name(), id));
       }
       return ExitCodes.SUCCESS;
     }
@@ -65,7 +67,7 @@ final class ObserverCommand {
       sortOptions = false,
       description = "Stop an observer from following the log.")
   static final class Revoke implements Callable<Integer> {
-    record Result(int observer) {}
+    
 
     @Mixin ClientOptions client = new ClientOptions();
     @Mixin Output output = new Output();
@@ -79,7 +81,7 @@ final class ObserverCommand {
         createAdmin(client, context).revokeObserver(id);
       }
       output.printResult(
-          new Result(id), () -> "observer %d is not authorised any more".formatted(id));
+          new ObserverResult(id), () -> "observer %d is not authorised any more".formatted(id));
       return ExitCodes.SUCCESS;
     }
   }

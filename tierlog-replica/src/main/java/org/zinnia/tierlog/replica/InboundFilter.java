@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.replica;
 
+import org.zinnia.tierlog.core.service.Envelope;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -96,8 +98,7 @@ public final class InboundFilter {
    * toward a threshold. A message of a later epoch is judged there, since the sender may have been
    * promoted.
    */
-  static boolean isAllowedFromFollower(PeerMessage message, long epoch) {
-    return switch (message) {
+  static boolean isAllowedFromFollower(Envelope envelope, long epoch) { return switch (envelope.message()) {
       case PeerMessage.BlockRequest _,
           PeerMessage.BatchRequest _,
           PeerMessage.PromotionRequest _,
@@ -108,7 +109,7 @@ public final class InboundFilter {
           PeerMessage.StartQuery _,
           PeerMessage.Sync(SyncMessage.Request _) ->
           true;
-      case PeerMessage.Scoped scoped -> scoped.engine().epoch() > epoch;
+      case PeerMessage.Scoped scoped -> scoped.engine().epoch() > epoch && !NodeIds.isObserver(envelope.sender());
       default -> false;
     };
   }

@@ -578,7 +578,7 @@ public final class Replica {
    * A halted replica only serves history: it has been removed, or its epoch needs a later build.
    */
   private boolean isHalted() {
-    return epochs.getLatestEpoch().getConfiguration().isRemoved(outbox.getSelf())
+    return identity.isRemoved()
         || !isEpochSupported();
   }
 
@@ -711,7 +711,7 @@ public final class Replica {
   private void dispatch(Envelope envelope) {
     Epoch latest = epochs.getLatestEpoch();
     if (identity.isFollower(envelope.sender())
-        && !InboundFilter.isAllowedFromFollower(envelope.message(), latest.getNumber())
+        && !InboundFilter.isAllowedFromFollower(envelope, latest.getNumber())
         && !sync.isAnswerOfSource(envelope)) {
       return;
     }

@@ -47,6 +47,16 @@ final class LabStatusCommand implements Callable<Integer> {
               formatCell(replica.logSize()),
               formatCell(replica.logRoot())));
     }
+    for (LabStatus.Observer observer : status.observers()) {
+      text.append(
+          ROW_FORMAT.formatted(
+              observer.id(),
+              formatCell(observer.pid()),
+              observer.state(),
+              "observer",
+              formatCell(observer.logSize()),
+              formatCell(observer.logRoot())));
+    }
     return text.toString();
   }
 

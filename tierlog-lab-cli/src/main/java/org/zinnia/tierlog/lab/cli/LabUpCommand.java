@@ -15,6 +15,7 @@ import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.LabOptions;
 import org.zinnia.tierlog.lab.cluster.LabUpgrade;
 import org.zinnia.tierlog.lab.cluster.LaunchOptions;
+import org.zinnia.tierlog.lab.cluster.ObserverProvisioner;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import picocli.CommandLine.Command;
@@ -69,6 +70,18 @@ final class LabUpCommand implements Callable<Integer> {
           "Member m serves metrics and health checks on port P+m, from its next start on.")
   @Nullable Integer monitoringPort;
 
+  @Option(
+      names = "--observers",
+      paramLabel = "N",
+      description = "Run at least N non-voting replicas, which the members authorise in turn.")
+  int observerCount;
+
+  @Option(
+      names = "--standbys",
+      paramLabel = "N",
+      description = "Give each of the first N members a secondary site.")
+  int standbyCount;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (timeoutS != null) {
@@ -78,18 +91,25 @@ final class LabUpCommand implements Callable<Integer> {
       Checks.checkRange("--monitoring-port", monitoringPort, 1024, 65_536 - Limits.MAX_MEMBERS);
     }
     LabDirectory lab = openOrCreateLab(creation.createOptions(List.of()));
-    new LabLauncher(lab, output::printProgress)
-        .startLab(
-            new LaunchOptions(
-                host,
-                dataRoot,
-                jvmOptions,
-                usesAotCache,
-                timeoutS == null ? null : Duration.ofSeconds(timeoutS),
-                monitoringPort));
+    ObserverProvisioner observers = new ObserverProvisioner(lab, observerCount, standbyCount);
+    LabLauncher launcher = new LabLauncher(lab, output::printProgress);
+    LaunchOptions options =
+        new LaunchOptions(
+            host,
+            dataRoot,
+            jvmOptions,
+            usesAotCache,
+            timeoutS == null ? null : Duration.ofSeconds(timeoutS),
+            monitoringPort);
+    launcher.startLab(options, observers.getMissingCount());
     if (host == null) {
       LabUpgrade.activateLatestVersion(lab, output::printProgress);
     }
+    if (observers.getMissingCount() > 0) {
+      observers.provisionObservers();
+      launcher.startLab(options);
+    }
+
     LabSummary summary = LabSummary.create(lab);
     output.printResult(
         summary, () -> (host == null ? "up: " : "up on " + host + ": ") + summary.formatText());

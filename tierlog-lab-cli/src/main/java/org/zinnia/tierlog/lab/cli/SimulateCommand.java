@@ -68,6 +68,11 @@ final class SimulateCommand implements Callable<Integer> {
   boolean hasGovernance;
 
   @Option(
+      names = "--observers",
+      description = "Also run observers, and promote standbys during the faults.")
+  boolean hasObservers;
+
+  @Option(
       names = "--disk-loss",
       description = "Also empty and restore any number of data directories.")
   boolean hasDiskLoss;
@@ -101,7 +106,7 @@ final class SimulateCommand implements Callable<Integer> {
             networkFile == null ? null : NetworkProfile.readFile(networkFile),
             hasGovernance,
             hasDiskLoss,
-            hasRetention);
+hasRetention, hasObservers);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null, loadApplication())
             .runSeeds(
@@ -159,7 +164,7 @@ final class SimulateCommand implements Callable<Integer> {
         memberCount == null ? "" : " --members " + memberCount,
         committeeCount == null ? "" : " --committees " + committeeCount,
         networkFile == null ? "" : " --network " + networkFile,
-        hasGovernance ? " --governance" : "",
+        (hasGovernance ? " --governance" : "") + (hasObservers ? " --observers" : ""),
         (hasDiskLoss ? " --disk-loss" : "") + (hasRetention ? " --retention" : ""),
         applicationOptions.formatOptions());
   }

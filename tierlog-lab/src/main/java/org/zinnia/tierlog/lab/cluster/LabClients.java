@@ -79,7 +79,10 @@ public final class LabClients implements AutoCloseable {
     LinkEmulator links = getLinks(member);
     return context
         .newClient(member, readClientKey(member))
-        .setConnectionHook((replica, channel) -> links.attachDialledChannel(channel, replica));
+        .setConnectionHook(
+            (replica, channel) ->
+                links.attachDialledChannel(
+                    channel, getEpochs().getLatestEpoch().getConfiguration().getNodeId(replica)));
   }
 
   /** Returns a builder whose connections are free of emulation and faults. */

@@ -35,7 +35,7 @@ import org.zinnia.tierlog.server.config.ReplicaConfig;
 public final class LabCreator {
   private static final int DEFAULT_BASE_PORT = 10_000;
   private static final int PORT_LIMIT = 16_384;
-  private static final int PORTS_PER_MEMBER = 2;
+  static final int PORTS_PER_MEMBER = 2;
 
   /** Every replica holds every account, so their total is what keeps 1,000 JVMs small. */
   private static final int DEFAULT_TOTAL_ACCOUNTS = 100_000;

@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.json.Json;
 
@@ -86,8 +88,24 @@ public final class LabDirectory {
   }
 
   public ReplicaDirectory getReplica(int member) {
-    Checks.checkRange("member", member, 0, getMemberCount() - 1);
-    return resolveReplica(root, member);
+    ReplicaDirectory replica = resolveReplica(root, member);
+    if (!NodeIds.isObserver(member) || !replica.isLocal()) {
+      Checks.checkRange("member", member, 0, getMemberCount() - 1);
+    }
+    return replica;
+  }
+
+  /** Returns the ids of the lab's secondary sites and observers, in ascending order. */
+  public List<Integer> listObservers() throws IOException {
+    try (Stream<Path> directories = Files.list(root.resolve("replicas"))) {
+      return directories
+          .map(directory -> directory.getFileName().toString())
+          .filter(name -> name.matches("[0-9]{4}"))
+          .map(Integer::valueOf)
+          .filter(id -> NodeIds.isObserver(id) && resolveReplica(root, id).isLocal())
+          .sorted()
+          .toList();
+    }
   }
 
   public List<Integer> getMembers() {

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.lab.cluster.ProcessId.Signal;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.server.runtime.JvmSizing;
 
 /** Brings a lab's replicas on this machine up and down. */
@@ -41,8 +43,14 @@ public final class LabLauncher {
    * hosts may not have started yet. If a replica exits, those that this call started are stopped.
    */
   public void startLab(LaunchOptions options) throws IOException, InterruptedException {
-    List<Integer> members = lab.getHostMembers(options.host());
-    JvmSizing sizing = JvmSizing.measureMachine(members.size());
+    startLab(options, 0);
+  }
+
+  /** Sizes the JVMs for {@code laterProcessCount} more, which a later call will start. */
+  public void startLab(LaunchOptions options, int laterProcessCount)
+      throws IOException, InterruptedException {
+    List<Integer> members = addObservers(lab.getHostMembers(options.host()));
+    JvmSizing sizing = JvmSizing.measureMachine(members.size() + laterProcessCount);
     List<Integer> startedMembers =
         LabLock.applyChange(lab.getRoot(), () -> startReplicas(members, sizing, options));
     processes.resumeClocks(members);
@@ -67,9 +75,14 @@ public final class LabLauncher {
   public int stopLab() throws IOException, InterruptedException {
     // The faults go first: a command whose fault is gone does not restart its replicas.
     faultState.removeEntries(_ -> true);
-    int runningCount = processes.findProcesses(lab.getMembers()).size();
-    processes.stopReplicas(lab.getMembers());
+    List<Integer> nodes = addObservers(lab.getMembers());
+    int runningCount = processes.findProcesses(nodes).size();
+    processes.stopReplicas(nodes);
     return runningCount;
+  }
+
+  private List<Integer> addObservers(List<Integer> members) throws IOException {
+    return Stream.concat(members.stream(), lab.listObservers().stream()).toList();
   }
 
   private List<Integer> startReplicas(
@@ -80,7 +93,11 @@ public final class LabLauncher {
     for (int member : members) {
       ReplicaProvisioner.provisionReplica(lab, member, options.dataRoot());
       if (options.monitoringPort() != null) {
-        ReplicaProvisioner.enableMonitoring(lab, member, options.monitoringPort() + member);
+        ReplicaProvisioner.enableMonitoring(
+            lab,
+            member,
+            options.monitoringPort()
+                + (NodeIds.isObserver(member) ? members.indexOf(member) : member));
       }
     }
     endAbandonedFaults();
@@ -92,7 +109,7 @@ public final class LabLauncher {
       if (usesAotCache) {
         progress.accept("building the JVMs' class cache");
       }
-      if (processes.findProcesses(lab.getMembers()).isEmpty()) {
+      if (processes.findProcesses(addObservers(lab.getMembers())).isEmpty()) {
         ReplicaRuntime.deleteRuntimes(lab);
       }
       List<String> jvmOptions = new ArrayList<>(sizing.createOptions());

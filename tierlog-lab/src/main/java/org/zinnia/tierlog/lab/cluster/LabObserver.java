@@ -6,7 +6,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -30,7 +33,10 @@ public final class LabObserver {
   }
 
   public LabStatus readStatus() throws IOException {
-    List<ReplicaObservation> observations = observeReplicas(lab.getMembers());
+    Map<Boolean, List<ReplicaObservation>> byKind =
+        observeNodes().stream()
+            .collect(Collectors.partitioningBy(node -> NodeIds.isObserver(node.member())));
+    List<ReplicaObservation> observations = Objects.requireNonNull(byKind.get(false));
     Optional<ClusterRoles> roles = deriveRoles(observations);
     Optional<ReplicaReport> latest =
         observations.stream()
@@ -50,7 +56,45 @@ public final class LabObserver {
         latest.map(ReplicaReport::suspendedLanes).orElse(List.of()),
         observations.stream()
             .map(replica -> describeReplica(replica, laneByMember.get(replica.member())))
+            .toList(),
+        Objects.requireNonNull(byKind.get(true)).stream()
+            .map(node -> describeReplica(node, null))
+            .map(
+                row ->
+                    new LabStatus.Observer(
+                        row.member(), row.pid(), row.state(), row.logSize(), row.logRoot()))
             .toList());
+  }
+
+  /**
+   * Observes every process under its node id, so that a promoted secondary site is its member's
+   * replica.
+   */
+  private List<ReplicaObservation> observeNodes() throws IOException {
+    List<Integer> observers = lab.listObservers();
+    List<ReplicaObservation> sites =
+        observeReplicas(Stream.concat(lab.getMembers().stream(), observers.stream()).toList());
+    if (observers.stream().noneMatch(NodeIds::isStandby)) {
+      return sites;
+    }
+
+    Configuration configuration =
+        fetchConfiguration(
+            sites.stream()
+                .flatMap(site -> Stream.ofNullable(site.report()))
+                .mapToLong(ReplicaReport::epoch)
+                .max()
+                .orElse(0));
+    return sites.stream()
+        .map(
+            site ->
+                new ReplicaObservation(
+                    configuration.getNodeId(site.member()),
+                    site.pid(),
+                    site.state(),
+                    site.report()))
+        .sorted(Comparator.comparingInt(ReplicaObservation::member))
+        .toList();
   }
 
   /**

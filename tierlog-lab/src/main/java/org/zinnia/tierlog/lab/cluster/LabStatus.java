@@ -9,7 +9,17 @@ public record LabStatus(
     @Nullable Integer topLayerLeader,
     List<Integer> laneLeaders,
     List<Integer> suspendedLanes,
-    List<Replica> replicas) {
+    List<Replica> replicas,
+    List<Observer> observers) {
+
+  /** An observer, or the site of a member that does not vote. */
+  public record Observer(
+      int id,
+      @Nullable Long pid,
+      ReplicaState state,
+      @Nullable Long logSize,
+      @Nullable String logRoot) {}
+
   /** The log's size and root are the last that the replica reported, and null if it never did. */
   public record Replica(
       int member,

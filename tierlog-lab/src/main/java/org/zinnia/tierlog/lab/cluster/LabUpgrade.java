@@ -70,7 +70,7 @@ public final class LabUpgrade {
         current.version() + 1);
   }
 
-  private static NavigableMap<Integer, Bytes> signProposal(
+  static NavigableMap<Integer, Bytes> signProposal(
       LabDirectory lab, Epoch epoch, GovernanceProposal proposal) throws IOException {
     NavigableMap<Integer, Bytes> signatures = new TreeMap<>();
     for (int member : lab.getMembers()) {

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 
@@ -52,7 +53,7 @@ public final class ReplicaProvisioner {
   /** Makes later starts of a provisioned replica serve metrics on its host. */
   static void enableMonitoring(LabDirectory lab, int member, int port) throws IOException {
     Path file = lab.getReplica(member).getConfigFile();
-    String host = lab.getGenesis().members().get(member).clientAddress().host();
+    String host = lab.getGenesis().members().get(NodeIds.getOwner(member)).clientAddress().host();
     ReplicaConfig.setMonitoringListenAddress(file, chooseListenAddress(new Address(host, port)));
   }
 

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.replica.ReplicaStatus;
 /**
  * The part of a replica's status that the lab uses.
  *
- * @param isActive whether it has recovered in both tiers
+ * @param isActive whether it has recovered in both tiers, or keeps up with the log as an observer
  */
 public record ReplicaReport(
     long epoch,
@@ -37,7 +37,7 @@ public record ReplicaReport(
     return new ReplicaReport(
         status.epoch(),
         status.epochSeed(),
-        status.isVoting() && status.isLaneActive(),
+        status.isObserver() ? status.isServing() : status.isVoting() && status.isLaneActive(),
         status.topLayerView(),
         status.topLayerLeader(),
         status.laneLeaders(),

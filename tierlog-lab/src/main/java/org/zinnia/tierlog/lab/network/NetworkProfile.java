@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.json.Json;
 
@@ -96,7 +97,7 @@ public record NetworkProfile(
   }
 
   public String getRegion(int member) {
-    return memberRegions.get(member % memberRegions.size());
+    return memberRegions.get(NodeIds.getOwner(member) % memberRegions.size());
   }
 
   /** Returns the round-trip time between two members, without jitter. */

@@ -194,6 +194,7 @@ final class Chaos {
           liars, Math.min(liars.size(), Quorums.getFaultTolerance(committees.getLast().getSize())));
     }
     if (cluster.getSpec().hasGovernance()
+        || cluster.getSpec().hasObservers()
         || cluster.getSpec().parameters().epochDurationMs() < Duration.ofHours(1).toMillis()) {
       return pickSubset(
           cluster.getMachines(), Quorums.getFaultTolerance(committees.getLast().getSize()));

@@ -42,6 +42,8 @@ public record Scenario(
    * @param hasGovernance whether the configuration changes at random during the faults
    * @param hasDiskLoss whether any number of data directories are emptied or restored
    * @param hasRetention whether replicas prune history that is a few seconds old
+   * @param hasObservers whether observers follow the log, and standbys are promoted during the
+   *     faults
    */
   public record Overrides(
       @Nullable Integer memberCount,
@@ -49,10 +51,10 @@ public record Scenario(
       @Nullable NetworkProfile network,
       boolean hasGovernance,
       boolean hasDiskLoss,
-      boolean hasRetention) {
+      boolean hasRetention, boolean hasObservers) {
     public static final Overrides NONE = new Overrides(null, null, null, false, false);
 
-    /** Creates overrides for clusters that keep all history. */
+    /** Creates overrides for clusters that keep all history and have no observers. */
     public Overrides(
         @Nullable Integer memberCount,
         @Nullable Integer committeeCount,
@@ -65,10 +67,13 @@ public record Scenario(
           network,
           hasGovernance,
           hasDiskLoss,
-          /* hasRetention= */ false);
+          /* hasRetention= */ false, /* hasObservers= */ false);
     }
 
     public Overrides {
+      Checks.checkArgument(
+          !hasObservers || !(hasGovernance || hasDiskLoss),
+          "--observers excludes --governance and --disk-loss");
       if (memberCount != null) {
         Checks.checkRange("member count", memberCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
       }
@@ -158,7 +163,7 @@ public record Scenario(
     Scenario scenario =
         new Scenario(
             seed,
-            cluster.withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0),
+            cluster.withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0)                .withObservers(overrides.hasObservers() ? SimulatedObservers.SITE_IDS : List.of()),
             clientCount,
             isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
             isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,

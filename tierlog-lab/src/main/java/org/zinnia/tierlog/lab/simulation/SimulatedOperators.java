@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -123,6 +124,33 @@ final class SimulatedOperators {
     long epoch = cluster.getLatestEpoch().getNumber();
     changeMembers(List.of());
     waitUntilAll(status -> status.epoch() > epoch);
+  }
+
+  /**
+   * Submits a record that lists secondary sites and independent observers to the running voters.
+   */
+  void admitObservers(List<Integer> siteIds) {
+    Epoch epoch = cluster.getLatestEpoch();
+    Configuration current = epoch.getConfiguration();
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+                current.number() + 1,
+                Limits.MAX_COUNTER,
+                List.of(),
+                List.of(),
+                current.committeeCount(),
+                current.parameters())
+            .withObserverChanges(
+                siteIds.stream()
+                    .map(
+                        id ->
+                            new ObserverChange(
+                                id, SimulatedKeys.createMember(cluster.getSpec(), id, 0)))
+                    .toList());
+    GovernanceRecord record =
+        new GovernanceRecord(
+            proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
+    cluster.getHonestMachines().forEach(machine -> machine.submitGovernance(record));
   }
 
   /** Submits a record with {@code changes} to every running replica. */

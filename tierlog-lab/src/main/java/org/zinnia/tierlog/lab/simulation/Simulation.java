@@ -48,7 +48,8 @@ public final class Simulation {
     invariants.forEach(cluster::addObserver);
     if (scenario.faultKinds().isEmpty()
         && scenario.diskLoss() == DiskLossChaos.Extent.NONE
-        && !scenario.cluster().hasGovernance()) {
+        && !scenario.cluster().hasGovernance()
+        && !scenario.cluster().hasObservers()) {
       cluster.addObserver(new NoViewChange());
     }
   }
@@ -109,6 +110,12 @@ public final class Simulation {
     scheduler.runFor(
         MAX_START_DELAY_MS + random.nextInt(4 * scenario.cluster().parameters().blockTimeoutMs()));
 
+    SimulatedObservers observers = new SimulatedObservers(cluster);
+    if (scenario.cluster().hasObservers()) {
+      observers.admitObservers();
+      observers.runSteps();
+    }
+
     Chaos chaos = new Chaos(cluster, scenario);
     liars.setLying(true);
     SimulatedGovernance governance = new SimulatedGovernance(cluster);
@@ -127,6 +134,7 @@ public final class Simulation {
         return;
       }
     }
+    observers.stopSteps();
     governance.waitUntilApplied();
     if (!liars.getMembers().isEmpty()) {
       cluster.reportMilestone("healed, except for the liars " + liars.getMembers());
@@ -144,5 +152,6 @@ public final class Simulation {
     new AllReplicasRecover(cluster)
         .waitForRecovery(
             machine -> invariants.forEach(invariant -> invariant.checkFinalLog(machine)));
+    var _ = observers.waitUntilCurrent();
   }
 }

@@ -53,7 +53,7 @@ class RetentionTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 64})
   void keepsEveryInvariantUnderRandomFaults(long seed) {
     Scenario scenario =
-        Scenario.draw(seed, new Scenario.Overrides(7, 1, null, seed % 2 == 1, false, true));
+        Scenario.draw(seed, new Scenario.Overrides(7, 1, null, seed % 2 == 1, false, true, false));
 
     assertThat(new Simulation(scenario, null).runScenario().failure()).isNull();
   }

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.replica.sync;
 
+import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.api.FollowRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -124,7 +127,9 @@ public final class FeedFollower {
       return;
     }
 
-    if (answer.height() <= knownHeight
+    // A probed voter is always slightly ahead of a source that is itself an observer.
+    boolean isUsable = sender == getSource() || isFarAhead(answer, epoch, topLayer);
+    if (isUsable && answer.height() <= knownHeight
         && knownHeight < endHeight
         && !hasBoundary()
         && answer.blocks().getLast().getEngine().epoch() == epoch.getNumber()) {
@@ -136,6 +141,12 @@ public final class FeedFollower {
         && sources.onProbeAnswer(sender)) {
       cancelRequests();
     }
+  }
+
+  private boolean isFarAhead(SyncMessage.Blocks answer, Epoch epoch, TopLayer topLayer) {
+    Checkpoint known = downloads.isEmpty() ? topLayer.getCheckpoint() : downloads.getLast().getBlock().getCheckpoint();
+    return answer.blocks().getLast().getPayload() instanceof Block last
+        && last.checkpoint().timestampMs() - known.timestampMs() > epoch.getParameters().blockTimeoutMs();
   }
 
   private void addBlocks(int sender, SyncMessage.Blocks answer, Epoch epoch, TopLayer topLayer) {
@@ -167,6 +178,10 @@ public final class FeedFollower {
               downloads.isEmpty() ? topLayer.getCommittedCut() : downloads.getLast().getCut()));
     }
     topLayer.onVerifiedCommit(certificate);
+    if (isNearTip && sender != getSource()) {
+      // The source's answers have ended before the log did.
+      replaceSource();
+    }
     // An answer also ends at a boundary, however long the log is.
     isNearTip = !topLayer.isCatchingUp() && (isNearTip || !hasBoundary());
   }

@@ -270,7 +270,9 @@ final class PeerLink {
     SocketOptions.configureHandshake(channel, context.settings());
     // Registration is immediate, since this is the loop's own thread.
     getLoop().register(channel);
-    context.hooks().onPeerDialed(channel, peer, trafficClass);
+    // Exchanging the ids of two sites is its own inverse.
+    int siteId = context.inbound().epochs().getLatestEpoch().getConfiguration().getNodeId(peer);
+    context.hooks().onPeerDialed(channel, siteId, trafficClass);
     channel.pipeline().addLast(connection);
     channel
         .connect(remote)

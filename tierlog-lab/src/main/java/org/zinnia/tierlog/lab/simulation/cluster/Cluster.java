@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -132,11 +133,31 @@ public final class Cluster {
     return Collections.unmodifiableList(machines);
   }
 
-  /** Returns the honest machines of the current members. */
+  /**
+   * Returns the first machine of a member's primary site, of a secondary site or of an observer.
+   */
+  public Machine getSite(int siteId) {
+    return NodeIds.isObserver(siteId)
+        ? machines.stream()
+            .filter(machine -> machine.getSiteId() == siteId)
+            .findFirst()
+            .orElseThrow()
+        : machines.get(siteId);
+  }
+
+  /** Returns the machine of the site that votes for {@code member}. */
+  public Machine getVotingSite(int member) {
+    return getSite(getLatestEpoch().getConfiguration().getNodeId(member));
+  }
+
+  /** Returns the honest machines of the current members, without their standbys. */
   public List<Machine> getHonestMachines() {
     Configuration configuration = getLatestEpoch().getConfiguration();
     return machines.stream()
-        .filter(machine -> machine.isHonest() && configuration.isActive(machine.getMember()))
+        .filter(
+            machine ->
+                machine.isHonest()
+                    && configuration.isActive(configuration.getNodeId(machine.getSiteId())))
         .toList();
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -87,6 +88,20 @@ public record ClusterSpec(
       spec = spec.withMachine(member, new MachineSpec(member, ServerHooks.NONE, true));
     }
     return spec;
+  }
+
+  /** Adds the machines of secondary sites and observers, which start once they are listed. */
+  public ClusterSpec withObservers(List<Integer> siteIds) {
+    ClusterSpec spec = this;
+    for (int siteId : siteIds) {
+      spec =
+          spec.withMachine(spec.machines.size(), new MachineSpec(siteId, ServerHooks.NONE, true));
+    }
+    return spec;
+  }
+
+  public boolean hasObservers() {
+    return machines.size() > memberCount && NodeIds.isObserver(machines.get(memberCount).member());
   }
 
   /** Returns whether the cluster has machines for later members, and so runs governance. */

@@ -162,7 +162,7 @@ final class LoadConnection {
   private void onReset() {
     fail();
     if (trafficClass == TrafficClass.CONTROL) {
-      from.reportConnectionLost(to.getMember());
+      from.reportConnectionLost(to.getSiteId());
     }
   }
 
@@ -279,7 +279,7 @@ final class LoadConnection {
       if (to.getStopCount() != receiverStopCount) {
         return;
       }
-      to.deliverMessage(from.getMember(), message);
+      to.deliverMessage(from.getSiteId(), message);
       if (generation == sentGeneration) {
         unansweredBytes -= byteCount;
         lastAnswerMs = scheduler.getNowMs();

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -12,8 +13,12 @@ import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.MarkStorage;
@@ -74,8 +79,45 @@ public final class Machine {
     this.backup = disk.copy();
   }
 
+  /** Returns the member that it votes or stands by for, or an observer's own id. */
   public int getMember() {
+    return NodeIds.getVoterId(spec.member());
+  }
+
+  public int getSiteId() {
     return spec.member();
+  }
+
+  /** Has the replica, if it runs, pass on a record that {@code member} signs for its epoch. */
+  public void submitObserverChange(int member, ObserverChange change) {
+    if (process != null) {
+      process.callReplica(replica -> submitMemberRecord(replica, member, change));
+    }
+  }
+
+  /**
+   * Makes one attempt of {@code observer promote}, which has no effect unless this is a standby
+   * that could vote.
+   */
+  public void requestPromotion() {
+    if (process != null) {
+      process.callReplica(
+          replica ->
+              Optional.ofNullable(replica.prepareSiteSwitch())
+                  .ifPresent(action -> submitMemberRecord(replica, getMember(), action)));
+    }
+  }
+
+  private static void submitMemberRecord(Replica replica, int member, MemberRecord.Action action) {
+    long logTimeMs = replica.getStatus().checkpoint().timestampMs();
+    var _ =
+        replica.submitMemberRecord(
+            MemberRecord.sign(
+                replica.getEpoch(),
+                member,
+                logTimeMs,
+                action,
+                SimulatedKeys.createClientSigner(member)));
   }
 
   public boolean isHonest() {
@@ -130,12 +172,12 @@ public final class Machine {
   /** Does nothing if the replica runs, or its member has not been added yet. */
   public void startProcess() {
     if (process == null
-        && getMember() < cluster.getLatestEpoch().getConfiguration().memberships().size()) {
+        && cluster.getLatestEpoch().getConfiguration().findSite(getSiteId()) != null) {
       SegmentStore store =
           SegmentStore.open(
               spec.hooks().decorateDisk(disk),
               cluster.getEpoch(0).getClusterId(),
-              getMember(),
+              getSiteId(),
               cluster.getSpec().storeOptions());
       checkForCompleteBackup(store);
       store.attachMark(mark);
@@ -294,7 +336,8 @@ public final class Machine {
 
   @Override
   public String toString() {
-    return (index == getMember() ? "member " : "twin of member ") + getMember();
+    boolean isTwin = index != getSiteId() && !NodeIds.isObserver(getSiteId());
+    return (isTwin ? "twin of " : "") + NodeIds.formatSite(getSiteId());
   }
 
   int getIndex() {
@@ -348,7 +391,7 @@ public final class Machine {
 
   /** Ends the process, or the run if no other machine has this member's keys. */
   void onFenced(FencedProcessException cause) {
-    if (cluster.getMachines().stream().filter(other -> other.getMember() == getMember()).count()
+    if (cluster.getMachines().stream().filter(other -> other.getSiteId() == getSiteId()).count()
         == 1) {
       throw cause;
     }

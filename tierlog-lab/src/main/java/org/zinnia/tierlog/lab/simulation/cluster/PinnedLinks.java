@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -23,8 +24,9 @@ final class PinnedLinks {
   static Runnable prepareDelivery(
       Cluster cluster, Machine from, Machine to, Bytes frame, InboundMessage message) {
     ReplicaProcess sender = from.getProcess();
-    if (sender == null || !cluster.getSpec().hasGovernance()) {
-      return () -> to.deliverMessage(from.getMember(), message);
+    if (sender == null
+        || !(cluster.getSpec().hasGovernance() || cluster.getSpec().hasObservers())) {
+      return () -> to.deliverMessage(from.getSiteId(), message);
     }
     Configuration senderConfiguration = sender.getEpochs().getLatestEpoch().getConfiguration();
     return () -> deliverIfPinned(cluster, from, senderConfiguration, to, frame, message);
@@ -42,22 +44,30 @@ final class PinnedLinks {
       return;
     }
     Configuration known = receiver.getEpochs().getLatestEpoch().getConfiguration();
-    if (!isPinned(from, senderConfiguration, known) || !isPinned(to, known, senderConfiguration)) {
+    ReplicaProcess sender = from.getProcess();
+    if (sender != null && known.getNodeId(from.getSiteId()) != senderConfiguration.getNodeId(from.getSiteId())) {
+      // A site that has missed a switch is ignored, and so fetches the boundaries.
+      sender.onConnectionRejected();
+    }
+if (!isPinned(from, senderConfiguration, known) || !isPinned(to, known, senderConfiguration)) {
       Stream.of(receiver, from.getProcess())
           .filter(Objects::nonNull)
           .forEach(ReplicaProcess::onConnectionRejected);
     } else if (known.number() == cluster.getLatestEpoch().getConfiguration().number()) {
-      receiver.deliverMessage(from.getMember(), message);
+      receiver.deliverMessage(known.getNodeId(from.getSiteId()), message);
     } else {
       receiver.deliverMessage(
-          from.getMember(), new MessageReader(receiver.getEpochs()).readMessage(frame));
+          known.getNodeId(from.getSiteId()),
+          new MessageReader(receiver.getEpochs()).readMessage(frame));
     }
   }
 
   /** A removed member keeps its last certificate, which a peer that lags still accepts. */
   private static boolean isPinned(Machine machine, Configuration own, Configuration peers) {
-    int member = machine.getMember();
-    return peers.isActive(member)
-        && peers.getMember(member).tlsCertificate().equals(own.getMember(member).tlsCertificate());
+    Member pinned = peers.findSite(machine.getSiteId());
+    Member presented = own.findSite(machine.getSiteId());
+    return pinned != null
+        && peers.hasNode(machine.getSiteId())
+        && (presented == null || pinned.tlsCertificate().equals(presented.tlsCertificate()));
   }
 }

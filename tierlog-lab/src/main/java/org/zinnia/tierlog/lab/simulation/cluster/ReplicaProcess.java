@@ -96,13 +96,13 @@ final class ReplicaProcess implements ReplicaListener {
         new LogExecutor(
             firstEpoch.getGenesis(), observedStore, store, cluster::createLedger, this::onExecuted);
     this.epochs = new EpochChain(firstEpoch);
-    if (machine.getMember() >= cluster.getSpec().memberCount()) {
+    if (machine.getSiteId() >= cluster.getSpec().memberCount()) {
       copyBoundaries(cluster.getEpochs());
     }
     this.replica =
         new Replica(
             epochs,
-            new SimulatedKeys.AllGenerations(machine.getMember(), cluster.getBls()),
+            new SimulatedKeys.AllGenerations(machine.getSiteId(), cluster.getBls()),
             observedStore,
             machine
                 .getHooks()
@@ -197,7 +197,10 @@ final class ReplicaProcess implements ReplicaListener {
           for (int peer :
               BoundaryFetcher.drawPeers(
                   epochs.getLatestEpoch().getConfiguration(), machine.getMember(), random)) {
-            ReplicaProcess source = cluster.getMachines().get(peer).getProcess();
+            ReplicaProcess source =
+                cluster
+                    .getSite(epochs.getLatestEpoch().getConfiguration().getNodeId(peer))
+                    .getProcess();
             if (source != null && store.getCommittedHeight() == height) {
               callReplica(_ -> copyBoundaries(source.epochs));
             }

@@ -14,7 +14,9 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.mempool.entry.Admission;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -179,12 +181,16 @@ public final class SimulatedClient {
   }
 
   private void checkConnection() {
-    Machine own = cluster.getMachines().get(stream.member());
+    Machine own = cluster.getVotingSite(stream.member());
     long timeoutMs = 2L * cluster.getSpec().parameters().resendTimeoutMs();
     boolean isLate =
         getSavedCount() < getCreatedCount() && scheduler.getNowMs() - lastProgressMs > timeoutMs;
     if (connection == null || !connection.equals(entry.getProcess()) || isLate) {
-      List<Machine> machines = cluster.getMachines();
+      Configuration configuration = cluster.getLatestEpoch().getConfiguration();
+      List<Machine> machines =
+          cluster.getMachines().stream()
+              .filter(machine -> !NodeIds.isObserver(configuration.getNodeId(machine.getSiteId())))
+              .toList();
       entry = machines.get(random.nextInt(machines.size()));
       connect();
     } else if (!entry.equals(own)

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -50,23 +51,30 @@ public final class SimulatedKeys {
 
   public static ReplicaKeys createReplicaKeys(int member, long generation, BlsScheme bls) {
     return new ReplicaKeys(
-        member,
+        NodeIds.getVoterId(member),
         bls.createSigner(createSecret("vote", member, generation)),
         CRYPTO.ed25519().createSigner(createSecret("reply", member, generation)));
   }
 
-  /** Holds a member's replica keys of every generation. */
-  record AllGenerations(int member, BlsScheme bls) implements Keyring {
+  /** Holds the replica keys of every generation of one site or observer. */
+  record AllGenerations(int siteId, BlsScheme bls) implements Keyring {
+    @Override
+    public int member() {
+      return NodeIds.getVoterId(siteId);
+    }
+
+    @Override
+    public int getSiteId() {
+      return siteId;
+    }
+
     @Override
     public ReplicaKeys selectKeys(Configuration configuration) {
+      Member listed = configuration.findSite(siteId);
       return LongStream.rangeClosed(0, configuration.number())
-          .mapToObj(generation -> createReplicaKeys(member, generation, bls))
+          .mapToObj(generation -> createReplicaKeys(siteId, generation, bls))
           .filter(
-              keys ->
-                  !configuration.isActive(member)
-                      || keys.voteSigner()
-                          .getPublicKey()
-                          .equals(configuration.getMember(member).voteKey()))
+              keys -> listed == null || keys.voteSigner().getPublicKey().equals(listed.voteKey()))
           .findFirst()
           .orElseThrow();
     }
@@ -128,14 +136,13 @@ public final class SimulatedKeys {
     return new Member(
         "member-" + member,
         spec.network().getRegion(member),
-        address,
-        address,
+        address, NodeIds.isObserver(member) ? new Address("clients.invalid", 1 + member) : address,
         keys.voteSigner().getPublicKey(),
         CRYPTO.bls().provePossession(createSecret("vote", member, generation)),
         keys.replySigner().getPublicKey(),
         createSecret("tls", member, generation),
         clientKeys,
-        ACCOUNT_COUNT,
+        NodeIds.isObserver(member) ? 0 : ACCOUNT_COUNT,
         OPENING_BALANCE);
   }
 

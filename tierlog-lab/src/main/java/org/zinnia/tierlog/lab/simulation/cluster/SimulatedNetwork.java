@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.server.transport.TransportSettings;
@@ -65,7 +66,7 @@ public final class SimulatedNetwork {
     this.random = cluster.getRandom();
     this.reader = new MessageReader(cluster.getEpochs());
     this.machineCount = machines.size();
-    this.machinesByMember = machines.stream().collect(Collectors.groupingBy(Machine::getMember));
+    this.machinesByMember = machines.stream().collect(Collectors.groupingBy(Machine::getSiteId));
     this.delaysMs = new int[machineCount * machineCount];
     this.blockCounts = new int[delaysMs.length];
     this.lastArrivalsMs = new long[delaysMs.length * CLASSES.size()];
@@ -188,9 +189,16 @@ public final class SimulatedNetwork {
       }
       return 0;
     }
-    for (int member : members) {
+    ReplicaProcess sender = from.getProcess();
+    Configuration known =
+        (sender == null ? cluster.getEpochs() : sender.getEpochs())
+            .getLatestEpoch()
+            .getConfiguration();
+    for (int nodeId : members) {
+      // Exchanging the ids of two sites is its own inverse.
+      int member = known.getNodeId(nodeId);
       Checks.checkState(
-          member != from.getMember(), "a replica sends to itself through the network");
+          member != from.getSiteId(), "a replica sends to itself through the network");
       for (Machine to : Objects.requireNonNull(machinesByMember.get(member), "unknown receiver")) {
         sendMessage(from, to, frame.message(), frame.encoding());
       }

@@ -17,6 +17,7 @@ public interface Invariant extends Observer {
         new ExactlyOnceInOrder(cluster),
         new StatesAgree(),
         new NoConflictingVotes(),
+        new OnlyVotingSitesSign(cluster),
         new SyncedBeforeSent(),
         new SignaturesFollowRules(cluster),
         new RecoversBeforeSigning(cluster),

@@ -24,6 +24,8 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -93,6 +95,11 @@ public final class RecoversBeforeSigning implements Invariant {
           getIncarnation(machine).nonces().add(query.nonce());
       case PeerMessage.Agreement(EngineMessage.NonceRequest request) when !request.forwarded() ->
           getIncarnation(machine).nonces().add(request.nonce());
+      case PeerMessage.MemberRecordReport(
+              _,
+              MemberRecord(int member, _, SiteSwitch(Nonce nonce), _, _))
+          when member == machine.getMember() ->
+          getIncarnation(machine).nonces().add(nonce);
       case PeerMessage.PromotionRequest request ->
           getIncarnation(machine).nonces().add(request.promotion().nonce());
       case PeerMessage.Agreement(EngineMessage.RollCallAnswer answer) ->

@@ -1,0 +1,279 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import java.util.function.BooleanSupplier;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import java.util.Collection;
+import org.zinnia.tierlog.replica.DiscardedLogException;
+import java.util.HashSet;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
+import java.util.List;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
+import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.ServerHooks;
+import java.util.Set;
+import org.zinnia.tierlog.core.message.SyncMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Member 0 of four has a standby, which feeds its observer. A regulator has an observer too. */
+class ObserverTest {
+  private static final int PRIMARY = 0;
+  private static final int SECONDARY = 1000;
+  private static final int OBSERVER = 2000;
+  private static final int REGULATOR = 5000;
+  private static final int TIMEOUT_MS = 30_000;
+  private static final int PROMOTION_BOUND_MS = 10_000;
+
+  private final Set<Integer> faultyIds = new HashSet<>();
+  private ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withObservers(List.of(SECONDARY, OBSERVER, REGULATOR));
+  private Cluster cluster;
+  private SimulatedObservers observers;
+
+  @Test
+  void everyInvariantHoldsInASampleOfSeeds() throws InterruptedException {
+    Campaign campaign = new Campaign(new Scenario.Overrides(8, null, null, false, false, false, true), null);
+
+    assertThat(campaign.runSeeds(1, 12, 1).failures())
+        .as("replay with: tierlog simulate --observers --members 8 --trace --seed SEED")
+        .isEmpty();
+  }
+
+  @Test
+  void observersFollowAcrossEpochsAndChangeNoQuorum() {
+    spec = spec.withEpochDurationMs(4000);
+    startCluster();
+    long epoch = cluster.getLatestEpoch().getNumber();
+
+    cluster.getScheduler().runFor(20_000);
+
+    assertThat(observers.waitUntilCurrent()).hasSize(3);
+    assertThat(cluster.getLatestEpoch().getNumber()).isGreaterThan(epoch + 2);
+    assertThat(cluster.getLatestEpoch().getValidators().getMembers()).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void noVoterSendsBatchesToAnObserverThatAStandbyFeeds() {
+    startCluster();
+    cluster.getScheduler().runFor(10_000);
+    Set<Integer> senders = new HashSet<>();
+    cluster.addObserver(new Observer() {
+      @Override
+      public void onMessageSent(Machine machine, Collection<Integer> receivers, PeerMessage message) {
+        if (receivers.contains(OBSERVER) && message instanceof PeerMessage.Sync(SyncMessage.OrderedBatch _)) {
+          senders.add(machine.getSiteId());
+        }
+      }
+    });
+
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+
+    assertThat(senders).containsExactly(SECONDARY);
+    assertThat(getLagBlockCount(OBSERVER)).isLessThan(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "partition"})
+  void anObserverLeavesAFailedSourceAndReturnsToIt(String fault) {
+    startCluster();
+    Runnable undo = injectFault(fault, SECONDARY);
+
+    cluster.getScheduler().runFor(3000);
+    assertThat(getLagBlockCount(OBSERVER)).isLessThan(4);
+
+    undo.run();
+    waitUntil(() -> cluster.getSite(OBSERVER).getStatus().feed().source() == SECONDARY);
+  }
+
+  @Test
+  void anObserverLeavesASourceThatWithholdsBatches() {
+    dropAtFaultyNodes(message -> message instanceof PeerMessage.Sync(SyncMessage.BatchesRequest _));
+    startCluster();
+    faultyIds.add(cluster.getSite(REGULATOR).getStatus().feed().source());
+
+    cluster.getScheduler().runFor(5000);
+
+    assertThat(getLagBlockCount(REGULATOR)).isLessThan(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"crash", "pause", "partition"})
+  void aStandbyTakesOverAndTheOldSiteFollowsUntilItIsPromotedAgain(String fault) {
+    startCluster();
+    Runnable undo = injectFault(fault, PRIMARY);
+
+    promoteSite(SECONDARY);
+    // The quorum now needs the promoted site.
+    cluster.getSite(3).killProcess();
+    new ProgressResumes(cluster).measureRecoveryMs();
+
+    undo.run();
+    assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(PRIMARY));
+    assertThat(cluster.getSite(PRIMARY).getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.LEARNER);
+
+    promoteSite(PRIMARY);
+    new ProgressResumes(cluster).measureRecoveryMs();
+    assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(SECONDARY));
+  }
+
+  @Test
+  void anOldSiteThatSkipsTheSwitchByASnapshotFollowsAndCanVoteAgain() {
+    spec = spec.withSyncOptions(spec.syncOptions().withSnapshots(20, 1 << 20, 16 << 20));
+    startCluster();
+    Runnable undo = injectFault("partition", PRIMARY);
+    promoteSite(SECONDARY);
+    // Peers then hold a proof of a later start of the member.
+    cluster.getSite(SECONDARY).wipeDisk();
+    cluster.getSite(SECONDARY).startProcess();
+    cluster.getScheduler().runFor(120_000);
+
+    undo.run();
+    assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(PRIMARY));
+    assertThat(cluster.getSite(PRIMARY).getStatus().installedSnapshotCount()).isPositive();
+
+    promoteSite(PRIMARY);
+  }
+
+  @Test
+  void aStandbyThatRestartsBeforeItsPromotionCommitsRecoversLikeAnyVoter() {
+    startCluster();
+    cluster.getSite(SECONDARY).requestPromotion();
+    cluster.getScheduler().runFor(10);
+    cluster.getSite(SECONDARY).killProcess();
+    waitUntil(() -> cluster.getVotingSite(PRIMARY).getSiteId() == SECONDARY);
+
+    cluster.getSite(SECONDARY).startProcess();
+
+    waitUntil(() -> cluster.getSite(SECONDARY).getStatus().isActive());
+  }
+
+  @Test
+  void aStandbyWithASlowDiskIsNotPromoted() {
+    startCluster();
+    cluster.getSite(SECONDARY).setMinSyncMs(1500);
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+
+    cluster.getSite(SECONDARY).requestPromotion();
+    cluster.getScheduler().runFor(PROMOTION_BOUND_MS);
+
+    assertThat(cluster.getVotingSite(PRIMARY).getSiteId()).isEqualTo(PRIMARY);
+  }
+
+  @Test
+  void aLeaderThatOmitsTheSwitchIsReplaced() {
+    dropAtFaultyNodes(PeerMessage.MemberRecordReport.class::isInstance);
+    startCluster();
+    faultyIds.add(cluster.getSite(1).getStatus().topLayerLeader());
+
+    promoteSite(SECONDARY);
+  }
+
+  @Test
+  void aRevokedObserverGetsNoLaterBlock() {
+    startCluster();
+    cluster.getSite(1).submitObserverChange(PRIMARY, new ObserverChange(OBSERVER, null));
+    waitUntil(() -> !cluster.getLatestEpoch().getConfiguration().hasNode(OBSERVER));
+
+    cluster.getScheduler().runFor(10_000);
+
+    ReplicaStatus status = cluster.getSite(OBSERVER).getStatus();
+    assertThat(status.lifecycle()).isEqualTo(ReplicaLifecycle.HALTED);
+    assertThat(status.checkpoint().height()).isLessThanOrEqualTo(cluster.getLatestEpoch().getStartCheckpoint().height());
+  }
+
+  @Test
+  void observersFollowARecoveryPlanThatKeepsTheirBlocks() {
+    startCluster();
+    List<Machine> wiped = Fixtures.getMachines(cluster, 1, 2);
+    wiped.forEach(Machine::killProcess);
+    cluster.getScheduler().runFor(2000);
+    wiped.forEach(Machine::wipeDisk);
+    wiped.forEach(Machine::startProcess);
+
+    assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
+    cluster.getScheduler().runFor(5000);
+
+    assertThat(cluster.getLatestEpoch().getTerm().number()).isPositive();
+    assertThat(observers.waitUntilCurrent()).hasSize(3);
+  }
+
+  @Test
+  void anObserverWithADiscardedBlockStops() {
+    cluster = Fixtures.startCluster(spec, _ -> List.of());
+    new SimulatedObservers(cluster).admitObservers();
+    cluster.getScheduler().runFor(5000);
+    List<Machine> voters = cluster.getHonestMachines();
+    voters.forEach(Machine::backUpDisk);
+    cluster.getScheduler().runFor(5000);
+    voters.forEach(Machine::restoreDataDirectory);
+    voters.forEach(Machine::startProcess);
+
+    assertThatThrownBy(() -> {
+      new SimulatedOperators(cluster).recoverTopLayer();
+      cluster.getScheduler().runFor(5000);
+    }).isInstanceOf(DiscardedLogException.class);
+  }
+
+  private void startCluster() {
+    cluster = Fixtures.startCluster(spec, Invariant::createSafetyInvariants, 0, 1);
+    observers = new SimulatedObservers(cluster);
+    observers.admitObservers();
+    cluster.getScheduler().runFor(4000);
+    assertThat(observers.waitUntilCurrent()).hasSize(3);
+  }
+
+  private void dropAtFaultyNodes(Predicate<PeerMessage> filter) {
+    for (int member : List.of(0, 1, 2, 3)) {
+      ServerHooks hooks = new ServerHooks() {
+        @Override
+        public boolean acceptMessage(int sender, InboundMessage inbound) {
+          return !faultyIds.contains(member) || !filter.test(inbound.getMessage());
+        }
+      };
+      spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, true));
+    }
+  }
+
+  /** Returns the action that ends the fault. */
+  private Runnable injectFault(String fault, int siteId) {
+    Machine machine = cluster.getSite(siteId);
+    return switch (fault) {
+      case "crash" -> {
+        machine.killProcess();
+        yield machine::startProcess;
+      }
+      case "pause" -> {
+        machine.setPaused(true);
+        yield () -> machine.setPaused(false);
+      }
+      default -> Fixtures.partition(cluster, List.of(machine));
+    };
+  }
+
+  private void promoteSite(int siteId) {
+    Machine site = cluster.getSite(siteId);
+    long deadlineMs = cluster.getScheduler().getNowMs() + PROMOTION_BOUND_MS;
+    while (!site.getStatus().isVoting()) {
+      assertThat(cluster.getScheduler().getNowMs()).isLessThan(deadlineMs);
+      site.requestPromotion();
+      cluster.getScheduler().runFor(200);
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(cluster.getScheduler().runUntil(condition, TIMEOUT_MS)).isTrue();
+  }
+
+  private long getLagBlockCount(int siteId) {
+    return cluster.getCommittedHeight() - cluster.getSite(siteId).getLog().getCommittedHeight();
+  }
+}
