@@ -16,7 +16,8 @@ import {
 } from "./encoding.js";
 
 const FIRST_VERSION_WITH_LEARNERS = 4;
-const CHANGE_KINDS = { record: 1, promotion: 2 };
+const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3 };
+const MAX_MEMBERS = 1000;
 
 const INT32_PARAMETERS = [
   "round_trip_ms",
@@ -72,6 +73,8 @@ export interface Epoch {
   members: Map<number, Member>;
   /** The members that count toward no quorum until a boundary promotes them. */
   learners: Map<number, Member>;
+  /** By member: the one of its two sites that does not vote. */
+  standbys: Map<number, { site: Member; isPrimary: boolean }>;
 }
 
 function encodeAddress(address: string): Buffer {
@@ -128,6 +131,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     protocolVersion: Number(version),
     members: new Map(members.entries()),
     learners: new Map(),
+    standbys: new Map(),
   };
 }
 
@@ -148,10 +152,29 @@ const readMember = (decoder: Decoder) => ({
   openingBalance: decoder.readInt64(),
 });
 
+const readObserverChange = (decoder: Decoder) => ({
+  id: decoder.readInt32(),
+  description: decoder.readOptional(readMember),
+});
+
+function readMemberRecord(decoder: Decoder) {
+  const [member, logTimeMs] = [decoder.readInt32(), decoder.readInt64()];
+  const switchNonce = decoder.readOptional(() => decoder.readFixed(16));
+  return {
+    member,
+    logTimeMs,
+    switchNonce,
+    observerChange: switchNonce === undefined ? readObserverChange(decoder) : undefined,
+    keyIndex: decoder.readByte(),
+    signature: decoder.readFixed(64),
+  };
+}
+
 const readRecord = (decoder: Decoder) => ({
   protocolVersion: decoder.readExtension(decoder.readInt32),
   configurationNumber: decoder.readInt64(),
   expiresAtMs: decoder.readInt64(),
+  changedObservers: decoder.readExtension(() => decoder.readList(readObserverChange)),
   changedMembers: decoder.readList(() => [decoder.readInt32(), readMember(decoder)] as const),
   removedMembers: decoder.readList(decoder.readInt32),
   committeeCount: decoder.readInt32(),
@@ -177,12 +200,13 @@ export function readNextEpoch(decoder: Decoder) {
   const seed = decoder.readHash();
   const doubleSigners = decoder.readList(decoder.readInt32);
   const kind = decoder.readByte();
-  check(kind <= CHANGE_KINDS.promotion, `a configuration change has the unknown kind ${kind}`);
+  check(kind <= CHANGE_KINDS.memberRecords, `a configuration change has the unknown kind ${kind}`);
   return {
     seed,
     doubleSigners,
     record: kind === CHANGE_KINDS.record ? readRecord(decoder) : undefined,
     promotion: kind === CHANGE_KINDS.promotion ? readPromotion(decoder) : undefined,
+    memberRecords: kind === CHANGE_KINDS.memberRecords ? decoder.readList(readMemberRecord) : [],
   };
 }
 
@@ -191,13 +215,39 @@ export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEp
   const protocolVersion = next.record?.protocolVersion ?? epoch.protocolVersion;
   const members = new Map(epoch.members);
   const learners = new Map(epoch.learners);
+  const standbys = new Map(epoch.standbys);
+  const switchSites = (id: number) => {
+    const [voter, standby] = [members.get(id), standbys.get(id)];
+    if (voter !== undefined && standby !== undefined) {
+      members.set(id, standby.site);
+      standbys.set(id, { site: voter, isPrimary: !standby.isPrimary });
+    }
+  };
+
+  // A record describes each site as if the primary one voted.
+  const switchedIds = [...standbys].filter(([, standby]) => standby.isPrimary).map(([id]) => id);
+  switchedIds.forEach(switchSites);
   for (const [id, member] of next.record?.changedMembers ?? []) {
     const isVoter = members.has(id) || protocolVersion < FIRST_VERSION_WITH_LEARNERS;
     (isVoter ? members : learners).set(id, member);
   }
+  for (const { id, description } of next.record?.changedObservers ?? []) {
+    if (description === undefined) {
+      standbys.delete(id - MAX_MEMBERS);
+    } else if (id < 2 * MAX_MEMBERS) {
+      standbys.set(id - MAX_MEMBERS, { site: description, isPrimary: false });
+    }
+  }
   for (const id of next.record?.removedMembers ?? []) {
     members.delete(id);
     learners.delete(id);
+  }
+  switchedIds.forEach(switchSites);
+
+  for (const record of next.memberRecords) {
+    if (record.switchNonce !== undefined) {
+      switchSites(record.member);
+    }
   }
   if (next.promotion !== undefined) {
     const id = next.promotion.member;
@@ -214,6 +264,7 @@ export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEp
     protocolVersion,
     members: new Map([...members].sort(([first], [second]) => first - second)),
     learners,
+    standbys,
   };
 }
 

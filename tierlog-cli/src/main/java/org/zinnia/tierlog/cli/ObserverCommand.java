@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 final class ObserverCommand {
   record ObserverResult(int observer) {}
 
-ObserverCommand() {}
+  ObserverCommand() {}
 
   /** {@code tierlog observer add}. */
   @Command(
@@ -36,7 +36,6 @@ ObserverCommand() {}
       sortOptions = false,
       description = "Authorise an observer, and print its id.")
   static final class Add implements Callable<Integer> {
-    
 
     @Mixin ClientOptions client = new ClientOptions();
     @Mixin Output output = new Output();
@@ -67,7 +66,6 @@ ObserverCommand() {}
       sortOptions = false,
       description = "Stop an observer from following the log.")
   static final class Revoke implements Callable<Integer> {
-    
 
     @Mixin ClientOptions client = new ClientOptions();
     @Mixin Output output = new Output();

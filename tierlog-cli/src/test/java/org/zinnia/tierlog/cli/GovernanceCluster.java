@@ -136,7 +136,8 @@ final class GovernanceCluster implements AutoCloseable {
             LogFormat.TEXT,
             null,
             bootstrap,
-            ReplicaConfig.MAX_SEGMENT_MIB, List.of());
+            ReplicaConfig.MAX_SEGMENT_MIB,
+            List.of());
     ServerHooks hooks =
         new ServerHooks() {
           @Override

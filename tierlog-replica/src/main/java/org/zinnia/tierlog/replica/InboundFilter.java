@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.replica;
 
-import org.zinnia.tierlog.core.service.Envelope;
-import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,9 +14,11 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.core.service.Envelope;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 
 /**
  * Tells {@link MessageReader} which bundles a replica has no use for, so that they are neither
@@ -98,7 +98,8 @@ public final class InboundFilter {
    * toward a threshold. A message of a later epoch is judged there, since the sender may have been
    * promoted.
    */
-  static boolean isAllowedFromFollower(Envelope envelope, long epoch) { return switch (envelope.message()) {
+  static boolean isAllowedFromFollower(Envelope envelope, long epoch) {
+    return switch (envelope.message()) {
       case PeerMessage.BlockRequest _,
           PeerMessage.BatchRequest _,
           PeerMessage.PromotionRequest _,
@@ -109,7 +110,8 @@ public final class InboundFilter {
           PeerMessage.StartQuery _,
           PeerMessage.Sync(SyncMessage.Request _) ->
           true;
-      case PeerMessage.Scoped scoped -> scoped.engine().epoch() > epoch && !NodeIds.isObserver(envelope.sender());
+      case PeerMessage.Scoped scoped ->
+          scoped.engine().epoch() > epoch && !NodeIds.isObserver(envelope.sender());
       default -> false;
     };
   }

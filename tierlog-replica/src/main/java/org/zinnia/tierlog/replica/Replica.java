@@ -578,8 +578,7 @@ public final class Replica {
    * A halted replica only serves history: it has been removed, or its epoch needs a later build.
    */
   private boolean isHalted() {
-    return identity.isRemoved()
-        || !isEpochSupported();
+    return identity.isRemoved() || !isEpochSupported();
   }
 
   private boolean isEpochSupported() {

@@ -157,7 +157,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   network,
                   workers,
                   workers.getStateTransfer(),
-                  SyncOptions.derive(configuration.computeEffectiveParameters()).withSources(config.sources()),
+                  SyncOptions.derive(configuration.computeEffectiveParameters())
+                      .withSources(config.sources()),
                   new SecureRandom(),
                   nowMs,
                   wallClockMs));

@@ -538,9 +538,13 @@ public sealed interface PeerMessage extends Encodable {
 
   /** A message of snapshot transfer or of backfill. */
   record Sync(SyncMessage message) implements PeerMessage {
+    /** A follower's regular request shows it whether the connection that feeds it has broken. */
     @Override
     public TrafficClass getTrafficClass() {
-      return message instanceof SyncMessage.Request ? TrafficClass.CONTROL : TrafficClass.BULK;
+      return message instanceof SyncMessage.Request
+              && !(message instanceof SyncMessage.FollowRequest)
+          ? TrafficClass.CONTROL
+          : TrafficClass.BULK;
     }
   }
 

@@ -106,7 +106,8 @@ final class SimulateCommand implements Callable<Integer> {
             networkFile == null ? null : NetworkProfile.readFile(networkFile),
             hasGovernance,
             hasDiskLoss,
-hasRetention, hasObservers);
+            hasRetention,
+            hasObservers);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null, loadApplication())
             .runSeeds(

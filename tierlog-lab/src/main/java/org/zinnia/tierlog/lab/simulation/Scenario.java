@@ -51,7 +51,8 @@ public record Scenario(
       @Nullable NetworkProfile network,
       boolean hasGovernance,
       boolean hasDiskLoss,
-      boolean hasRetention, boolean hasObservers) {
+      boolean hasRetention,
+      boolean hasObservers) {
     public static final Overrides NONE = new Overrides(null, null, null, false, false);
 
     /** Creates overrides for clusters that keep all history and have no observers. */
@@ -67,7 +68,8 @@ public record Scenario(
           network,
           hasGovernance,
           hasDiskLoss,
-          /* hasRetention= */ false, /* hasObservers= */ false);
+          /* hasRetention= */ false,
+          /* hasObservers= */ false);
     }
 
     public Overrides {
@@ -163,7 +165,9 @@ public record Scenario(
     Scenario scenario =
         new Scenario(
             seed,
-            cluster.withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0)                .withObservers(overrides.hasObservers() ? SimulatedObservers.SITE_IDS : List.of()),
+            cluster
+                .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0)
+                .withObservers(overrides.hasObservers() ? SimulatedObservers.SITE_IDS : List.of()),
             clientCount,
             isHeavy ? 60 : pickValue(random, List.of(60, 200, 200, 1500)),
             isHeavy ? LARGE_ATTACHMENT_BYTES / (hasSmallWindow ? clientCount : 1) : 0,

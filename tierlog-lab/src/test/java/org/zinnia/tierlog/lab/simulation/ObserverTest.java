@@ -1,30 +1,32 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
-import java.util.Collection;
-import org.zinnia.tierlog.replica.DiscardedLogException;
-import java.util.HashSet;
-import org.zinnia.tierlog.core.message.InboundMessage;
-import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
-import java.util.List;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
-import org.zinnia.tierlog.protocol.cluster.ObserverChange;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import java.util.function.Predicate;
+import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
+import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.ServerHooks;
-import java.util.Set;
-import org.zinnia.tierlog.core.message.SyncMessage;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Member 0 of four has a standby, which feeds its observer. A regulator has an observer too. */
 class ObserverTest {
   private static final int PRIMARY = 0;
@@ -35,13 +37,16 @@ class ObserverTest {
   private static final int PROMOTION_BOUND_MS = 10_000;
 
   private final Set<Integer> faultyIds = new HashSet<>();
-  private ClusterSpec spec = ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withObservers(List.of(SECONDARY, OBSERVER, REGULATOR));
+  private ClusterSpec spec =
+      ClusterSpec.create(4, 1, Scenario.CONTINENTAL)
+          .withObservers(List.of(SECONDARY, OBSERVER, REGULATOR));
   private Cluster cluster;
   private SimulatedObservers observers;
 
   @Test
   void everyInvariantHoldsInASampleOfSeeds() throws InterruptedException {
-    Campaign campaign = new Campaign(new Scenario.Overrides(8, null, null, false, false, false, true), null);
+    Campaign campaign =
+        new Campaign(new Scenario.Overrides(8, null, null, false, false, false, true), null);
 
     assertThat(campaign.runSeeds(1, 12, 1).failures())
         .as("replay with: tierlog simulate --observers --members 8 --trace --seed SEED")
@@ -66,14 +71,17 @@ class ObserverTest {
     startCluster();
     cluster.getScheduler().runFor(10_000);
     Set<Integer> senders = new HashSet<>();
-    cluster.addObserver(new Observer() {
-      @Override
-      public void onMessageSent(Machine machine, Collection<Integer> receivers, PeerMessage message) {
-        if (receivers.contains(OBSERVER) && message instanceof PeerMessage.Sync(SyncMessage.OrderedBatch _)) {
-          senders.add(machine.getSiteId());
-        }
-      }
-    });
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> receivers, PeerMessage message) {
+            if (receivers.contains(OBSERVER)
+                && message instanceof PeerMessage.Sync(SyncMessage.OrderedBatch _)) {
+              senders.add(machine.getSiteId());
+            }
+          }
+        });
 
     cluster.getScheduler().runFor(TIMEOUT_MS);
 
@@ -118,7 +126,8 @@ class ObserverTest {
 
     undo.run();
     assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(PRIMARY));
-    assertThat(cluster.getSite(PRIMARY).getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.LEARNER);
+    assertThat(cluster.getSite(PRIMARY).getStatus().lifecycle())
+        .isEqualTo(ReplicaLifecycle.LEARNER);
 
     promoteSite(PRIMARY);
     new ProgressResumes(cluster).measureRecoveryMs();
@@ -187,7 +196,8 @@ class ObserverTest {
 
     ReplicaStatus status = cluster.getSite(OBSERVER).getStatus();
     assertThat(status.lifecycle()).isEqualTo(ReplicaLifecycle.HALTED);
-    assertThat(status.checkpoint().height()).isLessThanOrEqualTo(cluster.getLatestEpoch().getStartCheckpoint().height());
+    assertThat(status.checkpoint().height())
+        .isLessThanOrEqualTo(cluster.getLatestEpoch().getStartCheckpoint().height());
   }
 
   @Test
@@ -217,10 +227,12 @@ class ObserverTest {
     voters.forEach(Machine::restoreDataDirectory);
     voters.forEach(Machine::startProcess);
 
-    assertThatThrownBy(() -> {
-      new SimulatedOperators(cluster).recoverTopLayer();
-      cluster.getScheduler().runFor(5000);
-    }).isInstanceOf(DiscardedLogException.class);
+    assertThatThrownBy(
+            () -> {
+              new SimulatedOperators(cluster).recoverTopLayer();
+              cluster.getScheduler().runFor(5000);
+            })
+        .isInstanceOf(DiscardedLogException.class);
   }
 
   private void startCluster() {
@@ -233,12 +245,13 @@ class ObserverTest {
 
   private void dropAtFaultyNodes(Predicate<PeerMessage> filter) {
     for (int member : List.of(0, 1, 2, 3)) {
-      ServerHooks hooks = new ServerHooks() {
-        @Override
-        public boolean acceptMessage(int sender, InboundMessage inbound) {
-          return !faultyIds.contains(member) || !filter.test(inbound.getMessage());
-        }
-      };
+      ServerHooks hooks =
+          new ServerHooks() {
+            @Override
+            public boolean acceptMessage(int sender, InboundMessage inbound) {
+              return !faultyIds.contains(member) || !filter.test(inbound.getMessage());
+            }
+          };
       spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, true));
     }
   }

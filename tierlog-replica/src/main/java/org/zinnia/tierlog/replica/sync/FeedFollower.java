@@ -1,8 +1,5 @@
 package org.zinnia.tierlog.replica.sync;
 
-import org.zinnia.tierlog.protocol.log.Block;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.api.FollowRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,7 +20,9 @@ import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -129,7 +128,8 @@ public final class FeedFollower {
 
     // A probed voter is always slightly ahead of a source that is itself an observer.
     boolean isUsable = sender == getSource() || isFarAhead(answer, epoch, topLayer);
-    if (isUsable && answer.height() <= knownHeight
+    if (isUsable
+        && answer.height() <= knownHeight
         && knownHeight < endHeight
         && !hasBoundary()
         && answer.blocks().getLast().getEngine().epoch() == epoch.getNumber()) {
@@ -144,9 +144,13 @@ public final class FeedFollower {
   }
 
   private boolean isFarAhead(SyncMessage.Blocks answer, Epoch epoch, TopLayer topLayer) {
-    Checkpoint known = downloads.isEmpty() ? topLayer.getCheckpoint() : downloads.getLast().getBlock().getCheckpoint();
+    Checkpoint known =
+        downloads.isEmpty()
+            ? topLayer.getCheckpoint()
+            : downloads.getLast().getBlock().getCheckpoint();
     return answer.blocks().getLast().getPayload() instanceof Block last
-        && last.checkpoint().timestampMs() - known.timestampMs() > epoch.getParameters().blockTimeoutMs();
+        && last.checkpoint().timestampMs() - known.timestampMs()
+            > epoch.getParameters().blockTimeoutMs();
   }
 
   private void addBlocks(int sender, SyncMessage.Blocks answer, Epoch epoch, TopLayer topLayer) {

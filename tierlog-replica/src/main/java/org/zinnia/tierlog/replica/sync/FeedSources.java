@@ -99,5 +99,9 @@ final class FeedSources {
     source =
         selector.selectPeer(
             Stream.concat(preferredSources.stream(), voters.stream()).toList(), clock.getNowMs());
+    if (selector.isInBackoff(source, clock.getNowMs())) {
+      // All fail while the log is stalled, and the first backoff to end may be a dead peer's.
+      source = voters.get(random.nextInt(voters.size()));
+    }
   }
 }

@@ -52,12 +52,7 @@ public record SyncOptions(
   /** Returns options under which a short simulation loads snapshots in several ranges. */
   public SyncOptions withSnapshots(int lagBlocks, int rangeBytes, int backfillRate) {
     return new SyncOptions(
-        lagBlocks,
-        rangeBytes,
-        backfillRate,
-        peerBytesPerSecond,
-        totalBytesPerSecond,
-        sources);
+        lagBlocks, rangeBytes, backfillRate, peerBytesPerSecond, totalBytesPerSecond, sources);
   }
 
   public SyncOptions withSources(List<Integer> nodes) {

@@ -189,8 +189,10 @@ public final class Transport implements Network {
     if (members.isEmpty()) {
       return;
     }
-    if (message instanceof PeerMessage.Sync(SyncMessage.Request _)) {
+    if (NodeIds.isObserver(ownId) && message instanceof PeerMessage.Sync(SyncMessage.Request _)) {
       askedPeers.addAll(members);
+      // The answer needs a bulk connection, which its sender does not dial.
+      members.forEach(member -> openLink(member, TrafficClass.BULK));
     }
     Frame frame = Frame.encodeMessage(message);
     if (frame.length() > Frame.PREFIX_BYTES + Limits.MAX_MESSAGE_BYTES) {
@@ -229,7 +231,11 @@ public final class Transport implements Network {
 
   /** Dials {@code peer}, unless it already has a control connection. */
   public void openControlLink(int peer) {
-    PeerLink link = getLink(peer, TrafficClass.CONTROL);
+    openLink(peer, TrafficClass.CONTROL);
+  }
+
+  private void openLink(int peer, TrafficClass trafficClass) {
+    PeerLink link = getLink(peer, trafficClass);
     link.getLoop().execute(link::openConnection);
   }
 

@@ -45,11 +45,12 @@ final class PinnedLinks {
     }
     Configuration known = receiver.getEpochs().getLatestEpoch().getConfiguration();
     ReplicaProcess sender = from.getProcess();
-    if (sender != null && known.getNodeId(from.getSiteId()) != senderConfiguration.getNodeId(from.getSiteId())) {
+    if (sender != null
+        && known.getNodeId(from.getSiteId()) != senderConfiguration.getNodeId(from.getSiteId())) {
       // A site that has missed a switch is ignored, and so fetches the boundaries.
       sender.onConnectionRejected();
     }
-if (!isPinned(from, senderConfiguration, known) || !isPinned(to, known, senderConfiguration)) {
+    if (!isPinned(from, senderConfiguration, known) || !isPinned(to, known, senderConfiguration)) {
       Stream.of(receiver, from.getProcess())
           .filter(Objects::nonNull)
           .forEach(ReplicaProcess::onConnectionRejected);

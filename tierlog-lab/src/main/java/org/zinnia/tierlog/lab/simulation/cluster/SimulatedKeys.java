@@ -136,7 +136,8 @@ public final class SimulatedKeys {
     return new Member(
         "member-" + member,
         spec.network().getRegion(member),
-        address, NodeIds.isObserver(member) ? new Address("clients.invalid", 1 + member) : address,
+        address,
+        NodeIds.isObserver(member) ? new Address("clients.invalid", 1 + member) : address,
         keys.voteSigner().getPublicKey(),
         CRYPTO.bls().provePossession(createSecret("vote", member, generation)),
         keys.replySigner().getPublicKey(),
