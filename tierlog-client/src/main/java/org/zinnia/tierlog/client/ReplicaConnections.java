@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -162,10 +163,10 @@ final class ReplicaConnections {
     if (previous != null
         && !(previous.clientAddress().equals(member.clientAddress())
             && previous.tlsCertificate().equals(member.tlsCertificate()))) {
-      ManagedChannel channel = channels.remove(replica);
-      if (channel != null) {
-        channel.shutdownNow();
-      }
+      channels.keySet().stream()
+          .filter(key -> key.replica() == replica)
+          .toList()
+          .forEach(key -> Objects.requireNonNull(channels.remove(key)).shutdownNow());
     }
   }
 

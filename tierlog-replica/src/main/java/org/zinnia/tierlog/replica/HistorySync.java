@@ -91,16 +91,8 @@ final class HistorySync {
             options);
     this.options = options;
     this.identity = new NodeIdentity(services.keys(), epochs);
-    this.feed =
-        new FeedServer(
-            clock,
-            epochs,
-            store,
-            listener,
-            network,
-            identity,
-            history::getLogBytesPerSecond,
-            options);
+    this.feed = new FeedServer(clock, epochs, store, listener, network, identity, options);
+
     this.follower =
         new FeedFollower(
             clock, network, services.random(), store, services.misbehavior(), identity, options);
@@ -220,8 +212,7 @@ final class HistorySync {
         feed.serveBlocks(sender, request);
         yield true;
       }
-      case SyncMessage.BatchesRequest request ->
-          feed.serveBatches(sender, request, runtime.isVoter() && runtime.isLeading());
+      case SyncMessage.BatchesRequest request -> feed.serveBatches(sender, request);
       case SyncMessage.FollowResponse response
           when !runtime.isVoter() && store.getSalvage().getTipLag() == 0 -> {
         follower.onBlocks(sender, response.blocks(), runtime.getEpoch(), runtime.getTopLayer());

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -17,11 +16,10 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * so they delay neither a vote nor a voter that catches up.
  */
 public final class FeedServer {
-  /** A voter supplies a standby and a few observers, with room for one of them to catch up. */
-  private static final int VOTER_LOG_RATE_MULTIPLE = 4;
+  /** Several times the target load. A pure observer has no vote that its CPU could delay. */
+  private static final int SITE_BYTES_PER_SECOND = 256 << 20;
 
-  private static final int MIN_BYTES_PER_SECOND = 64 << 20;
-  private static final int MAX_BYTES_PER_SECOND = 1 << 30;
+  private static final int OBSERVER_BYTES_PER_SECOND = 1 << 30;
   private static final int MAX_RUNNING_READS = 2;
 
   private final ReplicaStore store;
@@ -43,7 +41,6 @@ public final class FeedServer {
       ReplicaListener listener,
       Network network,
       NodeIdentity identity,
-      LongSupplier logBytesPerSecond,
       SyncOptions options) {
     this.store = store;
 
@@ -51,17 +48,17 @@ public final class FeedServer {
     this.identity = identity;
     this.options = options;
     this.certifiedHeight = store.getCommittedHeight();
+    int bytesPerSecond =
+        NodeIds.isObserver(identity.keys().member())
+            ? OBSERVER_BYTES_PER_SECOND
+            : SITE_BYTES_PER_SECOND;
     this.reads =
         new ReadQueue(
             clock,
-            listener::submitRead,
-            MAX_BYTES_PER_SECOND,
-            () ->
-                identity.isVoter()
-                    ? Math.max(
-                        MIN_BYTES_PER_SECOND,
-                        VOTER_LOG_RATE_MULTIPLE * logBytesPerSecond.getAsLong())
-                    : MAX_BYTES_PER_SECOND,
+            // All observers of a member share one turn on the upload.
+            (peer, task) -> listener.submitBackgroundRead(NodeIds.getOwner(peer), task),
+            bytesPerSecond,
+            bytesPerSecond,
             MAX_RUNNING_READS,
             2 * epochs.getLatestEpoch().getParameters().blockTimeoutMs());
   }
@@ -78,14 +75,13 @@ public final class FeedServer {
 
   /**
    * Serves a follower's request for recent batches. Returns false for any other, which gets the
-   * budget of old history. A leader needs its uplink, so it feeds only its own member's observers.
+   * budget of old history.
    */
-  public boolean serveBatches(int peer, SyncMessage.BatchesRequest request, boolean isLeading) {
+  public boolean serveBatches(int peer, SyncMessage.BatchesRequest request) {
     boolean isFeed =
         identity.isFollower(peer)
             && store.getCommittedHeight() - request.firstHeight()
-                <= 2L * options.snapshotLagBlocks()
-            && (!isLeading || NodeIds.getOwner(peer) == identity.getLatestId());
+                <= 2L * options.snapshotLagBlocks();
     if (isFeed) {
       reads.addRead(peer, () -> reader.sendBackfillBatches(peer, request));
     }
