@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination.relay;
 
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ public final class Relay {
    */
   private static final int MAX_DIRECT_BYTES = 256 << 10;
 
+  /** A replica receives at most this many repeated relay topologies in a timeout, from all lanes. */
+  private static final int ANNOUNCEMENTS_PER_TIMEOUT = 12;
+
   private final StepClock clock;
   private final Outbox outbox;
   private final Parameters parameters;
@@ -42,7 +46,7 @@ public final class Relay {
 
   private final List<Push> deferred = new ArrayList<>();
   private final Deadline deferralEnd;
-  private final Deadline nextAnnouncement;
+  private final Deadline nextAnnouncement; private final long announcementIntervalMs;
   private @Nullable RelayTopology announced;
 
   private record Push(Collection<Integer> receivers, PeerMessage message) {}
@@ -61,7 +65,7 @@ public final class Relay {
     this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
 
     this.deferralEnd = new Deadline(clock);
-    this.nextAnnouncement = new Deadline(clock);
+    this.announcementIntervalMs = (long) parameters.laneTimeoutMs() * Math.ceilDiv(epoch.getLaneCount(), ANNOUNCEMENTS_PER_TIMEOUT); this.nextAnnouncement = new Deadline(clock);
   }
 
   /** Returns how long a pause or an exemption lasts unless it is renewed. */
@@ -89,7 +93,8 @@ public final class Relay {
     }
 
     upload.beforePush(receivers, batch.getBatch().byteCount());
-    defer(receivers, delivery);
+    deferred.removeIf(push -> isCoveredBy(push, batch));
+defer(receivers, delivery);
     if (batch.getBatch().hasContent()) {
       flush();
     }
@@ -109,14 +114,14 @@ public final class Relay {
   }
 
   /**
-   * Sends the route's relay topology ahead of its first batch, and again each timeout for receivers
+   * Sends the route's relay topology ahead of its first batch, and repeatedly for receivers
    * that have lost it.
    */
   void announceTopology(RelayTopologyHistory.Route route, Collection<Integer> receivers) {
     RelayTopology topology = route.topology();
     if (topology != null && (!topology.equals(announced) || nextAnnouncement.hasExpired())) {
       announced = topology;
-      nextAnnouncement.restart(parameters.laneTimeoutMs());
+      nextAnnouncement.restart(announcementIntervalMs);
       outbox.multicast(receivers, topology);
     }
   }
@@ -159,6 +164,13 @@ public final class Relay {
     subscriptionEndsMs.keySet().stream().filter(this::isSubscribed).forEach(receivers::add);
 
     return receivers;
+  }
+
+  /** A deferred commit is redundant once a batch carries it, or a later one, in its header. */
+  private static boolean isCoveredBy(Push push, Proposal batch) {
+    return push.message() instanceof PeerMessage.LaneCommit(QuorumCertificate commit)
+        && batch.getJustify().isCommit()
+        && batch.getJustify().getCommitted().height() >= commit.getCommitted().height();
   }
 
   /**
