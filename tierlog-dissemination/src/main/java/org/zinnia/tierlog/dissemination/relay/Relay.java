@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.dissemination.relay;
 
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -28,7 +28,9 @@ public final class Relay {
    */
   private static final int MAX_DIRECT_BYTES = 256 << 10;
 
-  /** A replica receives at most this many repeated relay topologies in a timeout, from all lanes. */
+  /**
+   * A replica receives at most this many repeated relay topologies in a timeout, from all lanes.
+   */
   private static final int ANNOUNCEMENTS_PER_TIMEOUT = 12;
 
   private final StepClock clock;
@@ -46,7 +48,8 @@ public final class Relay {
 
   private final List<Push> deferred = new ArrayList<>();
   private final Deadline deferralEnd;
-  private final Deadline nextAnnouncement; private final long announcementIntervalMs;
+  private final Deadline nextAnnouncement;
+  private final long announcementIntervalMs;
   private @Nullable RelayTopology announced;
 
   private record Push(Collection<Integer> receivers, PeerMessage message) {}
@@ -65,7 +68,10 @@ public final class Relay {
     this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
 
     this.deferralEnd = new Deadline(clock);
-    this.announcementIntervalMs = (long) parameters.laneTimeoutMs() * Math.ceilDiv(epoch.getLaneCount(), ANNOUNCEMENTS_PER_TIMEOUT); this.nextAnnouncement = new Deadline(clock);
+    this.announcementIntervalMs =
+        (long) parameters.laneTimeoutMs()
+            * Math.ceilDiv(epoch.getLaneCount(), ANNOUNCEMENTS_PER_TIMEOUT);
+    this.nextAnnouncement = new Deadline(clock);
   }
 
   /** Returns how long a pause or an exemption lasts unless it is renewed. */
@@ -94,7 +100,7 @@ public final class Relay {
 
     upload.beforePush(receivers, batch.getBatch().byteCount());
     deferred.removeIf(push -> isCoveredBy(push, batch));
-defer(receivers, delivery);
+    defer(receivers, delivery);
     if (batch.getBatch().hasContent()) {
       flush();
     }
@@ -114,8 +120,8 @@ defer(receivers, delivery);
   }
 
   /**
-   * Sends the route's relay topology ahead of its first batch, and repeatedly for receivers
-   * that have lost it.
+   * Sends the route's relay topology ahead of its first batch, and repeatedly for receivers that
+   * have lost it.
    */
   void announceTopology(RelayTopologyHistory.Route route, Collection<Integer> receivers) {
     RelayTopology topology = route.topology();
