@@ -55,11 +55,6 @@ public interface EngineHost extends RecoveryHost {
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 
-  /** Returns whether queues are likely to delay a correct leader, and a view change is costly. */
-  default boolean isOverloaded() {
-    return false;
-  }
-
   /** Returns whether the disk has stopped responding, so that this validator must not lead. */
   default boolean isDiskHung() {
     return false;

@@ -15,7 +15,6 @@ import org.zinnia.tierlog.dissemination.lane.BatchPublisher;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneVoter;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
 import org.zinnia.tierlog.mempool.queue.Mempool;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -33,7 +32,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   private final Lane lane;
   private final Mempool mempool;
   private final BatchPublisher publisher;
-  private final FlowControl flow;
+
   private final IntSupplier topLayerLeader;
   private final Engine engine;
 
@@ -52,7 +51,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       Lane lane,
       Mempool mempool,
       BatchPublisher publisher,
-      FlowControl flow,
       IntSupplier topLayerLeader) {
     super(services, lane.getCommittee().getEngine());
     Epoch epoch = start.epoch();
@@ -62,7 +60,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     this.lane = lane;
     this.mempool = mempool;
     this.publisher = publisher;
-    this.flow = flow;
+
     this.topLayerLeader = topLayerLeader;
     EngineConfig config =
         new EngineConfig(
@@ -90,7 +88,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
         mempool.setView(engine.getView(), engine.getLeader());
         mempool.offerBundle(sender, forward.route(), bundles.getFirst());
       }
-      case PeerMessage.StreamProbe probe -> mempool.onProbe(sender, probe);
+
       case PeerMessage.RelayReport report -> publisher.onRelayReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
@@ -132,13 +130,12 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     publisher.pollReport(engine.getLeader());
     isBundleOverdue = !lane.isDraining() && mempool.pollInclusion();
     if (engine.getLeader() == outbox.getSelf()) {
-      mempool.followVotes(engine.getView(), engine.getHighestCertificate().getRank());
+      mempool.onCertified(engine.getHighestCertificate().getRank());
     }
     publisher.pollChunks(engine.getView());
     engine.poll();
-    flow.setTransferTimeoutExtensionMs(lane.getTransferBackoffMs());
+
     lane.followView(engine.getView());
-    mempool.announceLoad();
   }
 
   private void reportCommitted(ProposalRef tip) {
@@ -166,14 +163,14 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       // left.
       return isRequired ? createEmptyPayload(parent) : null;
     }
+    mempool.setView(engine.getView(), engine.getLeader());
     BatchBody body =
         publisher.selectBody(
-            engine.getView(),
-            parent.height() + 1,
-            () -> mempool.takeBatch(parent, publisher::computeQueueDelayMs));
+            engine.getView(), parent.height() + 1, () -> mempool.takeBatch(parent));
     if (body == null) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
+    mempool.onProposed(parent.height() + 1, body, publisher.getChunkedBytes(body));
     proposedBody = body;
     return proposedBody.getBatch();
   }
@@ -210,11 +207,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   }
 
   @Override
-  public boolean isOverloaded() {
-    return flow.isOverloaded();
-  }
-
-  @Override
   public boolean isBodyArriving() {
     return lane.isBodyArriving();
   }
@@ -222,11 +214,5 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
-  }
-
-  @Override
-  public boolean hasMisbehaved(int member) {
-    return super.hasMisbehaved(member)
-        || (member == engine.getLeader() && mempool.isRateLimitExceededIn(engine.getView()));
   }
 }

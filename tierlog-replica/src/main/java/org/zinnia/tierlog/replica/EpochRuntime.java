@@ -14,13 +14,12 @@ import org.zinnia.tierlog.dissemination.lane.Dissemination;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
 import org.zinnia.tierlog.dissemination.relay.RelayExemption;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.mempool.queue.Mempool;
 import org.zinnia.tierlog.ordering.LaneValidator;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.ExecutedStates;
 import org.zinnia.tierlog.ordering.block.TopLayer;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -33,7 +32,8 @@ final class EpochRuntime {
   private final int ownLane;
   private final TopLayer topLayer;
   private final RelayExemption exemption;
-  private final FlowControl flow;
+
+  private final LoadMeter load;
   private final List<Lane> lanes;
   private final Mempool mempool;
   private final Dissemination dissemination;
@@ -53,13 +53,11 @@ final class EpochRuntime {
     this.epoch = start.epoch();
     this.self = services.outbox().getSelf();
     this.ownLane = epoch.getLane(self);
-    this.flow =
-        new FlowControl(
+    this.load =
+        new LoadMeter(
             services.clock(),
-            store,
-            listener,
             epoch.getTiming(),
-            epoch.getParameters().laneWindowBytes(),
+            epoch.getValidators().getSize(),
             epoch.getLaneCount());
     this.lanes =
         IntStream.range(0, epoch.getLaneCount())
@@ -74,22 +72,10 @@ final class EpochRuntime {
                     || topLayer.isCatchingUp()
                     || isRecentlyDeposed());
     this.mempool =
-        new Mempool(
-            services.clock(),
-            services.outbox(),
-            epoch,
-            lanes,
-            flow,
-            counters,
-            topLayer::isCatchingUp);
+        new Mempool(services.clock(), services.outbox(), epoch, lanes.get(ownLane), load, counters);
     LaneEnvironment environment =
         new LaneEnvironment(
-            epoch,
-            lanes,
-            flow,
-            exemption,
-            services.diskTrust()::inspectBatch,
-            topLayer::isCatchingUp);
+            epoch, lanes, exemption, services.diskTrust()::inspectBatch, topLayer::isCatchingUp);
 
     this.dissemination =
         new Dissemination(
@@ -111,7 +97,6 @@ final class EpochRuntime {
                         lanes.get(ownLane),
                         mempool,
                         publisher,
-                        flow,
                         topLayer.getEngine()::getLeader));
   }
 
@@ -140,8 +125,8 @@ final class EpochRuntime {
     return exemption;
   }
 
-  FlowControl getFlowControl() {
-    return flow;
+  LoadMeter getLoadMeter() {
+    return load;
   }
 
   Dissemination getDissemination() {
@@ -170,25 +155,24 @@ final class EpochRuntime {
 
   /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
   void inheritLoad(EpochRuntime previous) {
-    flow.inheritRates(previous.flow);
+    load.inheritLoad(previous.load);
     exemption.inheritLoad(previous.exemption);
   }
 
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
   void restore(RecoveredState state) {
-    flow.restoreLoad();
+
     state.batches().forEach(dissemination::restoreBatch);
     state.blocks().forEach(topLayer::restoreBlock);
   }
 
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    int lane = message.engine().lane();
+
     switch (message) {
       case PeerMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
       case PeerMessage.Scoped _ when message.engine().isTopLayer() ->
           topLayer.onMessage(sender, message);
-      case PeerMessage.OverloadNotice _ -> mempool.onLoadNotice(sender, lane, true);
-      case PeerMessage.OverloadEnd _ -> mempool.onLoadNotice(sender, lane, false);
+
       default -> dissemination.onMessage(sender, message, bundles);
     }
   }
@@ -205,6 +189,14 @@ final class EpochRuntime {
     CommittedBlock block = topLayer.commitNextBlock();
     if (block != null) {
       exemption.onCommitted(block);
+      load.onCommitted(block, !topLayer.isCatchingUp());
+      if (!topLayer.isCatchingUp()) {
+        load.sampleBacklog(
+            lanes.stream()
+                .filter(lane -> !lane.isSuspended())
+                .mapToLong(Lane::getBacklogCost)
+                .sum());
+      }
     }
     return block;
   }
@@ -212,10 +204,6 @@ final class EpochRuntime {
   /** Polls tier 2 first, so that each lane knows what tier 2 requires of it. */
   void poll() {
     topLayer.poll();
-    QuorumCertificate highest = topLayer.getEngine().getHighestCertificate();
-    if (highest.isCommit()) {
-      flow.onTopLayerProgress(highest.getProposal().height(), highest.getCommitted().height());
-    }
 
     dissemination.poll();
     if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {

@@ -157,7 +157,7 @@ final class HistorySync {
       snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
     }
 
-    if (topLayer.isCatchingUp() || runtime.getFlowControl().isClusterOverloaded()) {
+    if (topLayer.isCatchingUp() || runtime.getLoadMeter().isCongested()) {
       backfill.onCongestion(history.getLogBytesPerSecond());
     }
     if (!topLayer.isCatchingUp()) {

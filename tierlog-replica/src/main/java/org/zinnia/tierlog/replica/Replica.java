@@ -201,6 +201,7 @@ public final class Replica {
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = createRuntime(start);
+    runtime.getLoadMeter().restoreLoad(store);
     runtime.restore(recovered);
     terms.onRestored(runtime.getTopLayer(), recovered.tip().lastBlock());
     if (runtime.isVoter()) {
@@ -210,7 +211,7 @@ public final class Replica {
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
     entry =
         new EntryReplica(
-            clock, outbox, random, epoch, runtime.getLanes(), runtime.getFlowControl(), counters);
+            clock, outbox, random, epoch, runtime.getLanes(), runtime.getLoadMeter(), counters);
     applyRecoveryPlan();
   }
 
@@ -538,7 +539,7 @@ public final class Replica {
         entry.listStalledLanes(),
         entry.getLogCondition(),
         runtime.isRecentlyDeposed(),
-        runtime.getFlowControl().getLoadState(),
+        entry.getLoadState(),
         runtime.getTopLayer().getCheckpoint(),
         diskMonitor.hasTimedSync() ? caughtUpAtMs : Long.MIN_VALUE,
         executedStates.getExecutedHeight(),
@@ -702,7 +703,7 @@ public final class Replica {
     EpochRuntime nextRuntime = createRuntime(start);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
-    entry.startEpoch(epoch, runtime.getLanes(), runtime.getFlowControl());
+    entry.startEpoch(epoch, runtime.getLanes(), runtime.getLoadMeter());
     applyRecoveryPlan();
     earlyMessages.takeAll().forEach(this::dispatch);
   }
@@ -767,8 +768,8 @@ public final class Replica {
 
   private void onCurrentMessage(
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message instanceof PeerMessage.BundleRefusal refusal) {
-      entry.onRefusal(sender, refusal);
+    if (message instanceof PeerMessage.CreditGrant grant) {
+      entry.onGrant(sender, grant);
     } else if (!sync.serveRequest(sender, message, runtime) && runtime.isVoter()) {
       runtime.onMessage(sender, message, bundles);
     }

@@ -173,7 +173,7 @@ class FaultyPeerTest {
 
     for (int member : others) {
       EngineId foreignLane = new EngineId(0, 1 - epoch.getLane(member));
-      Bytes frame = new PeerMessage.StreamProbe(foreignLane, new StreamId(0, 0), 0).toBytes();
+      Bytes frame = new PeerMessage.RelayReport(foreignLane, 0, false).toBytes();
       deliverIf(leader, member, frame, _ -> true);
     }
     cluster.runFor(500, _ -> {});
@@ -186,7 +186,7 @@ class FaultyPeerTest {
   }
 
   @Test
-  void aReplicaThatSkipsItsLimitOnSmallBundlesIsLimitedByTheLaneLeader() {
+  void aReplicaThatExceedsItsCreditWithSmallBundlesIsLimitedByTheLaneLeader() {
     cluster.runFor(1500, _ -> {});
     int leader = cluster.getReplica(0).getStatus().laneLeaders().getFirst();
     int sender = (leader + 1) % MEMBER_COUNT;
@@ -200,8 +200,8 @@ class FaultyPeerTest {
     }
     cluster.runFor(1400, _ -> {});
 
-    // The burst is 640 bundles, and the other members submit ten a second.
-    assertThat(getLogSize(leader) - previousSize).isBetween(640L, 700L);
+    // The leader queues little more than 1 MiB of cost, and the other members submit ten a second.
+    assertThat(getLogSize(leader) - previousSize).isBetween(256L, 320L);
   }
 
   @Test

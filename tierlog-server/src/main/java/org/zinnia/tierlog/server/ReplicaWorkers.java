@@ -1,9 +1,7 @@
 package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger.Level;
-import java.nio.file.Path;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -18,13 +16,12 @@ import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.egress.EgressScheduler;
 import org.zinnia.tierlog.server.monitoring.Stage;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
-import org.zinnia.tierlog.server.runtime.CpuMeter;
 import org.zinnia.tierlog.server.runtime.RateLimitedLog;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Does what the replica asks of its shell, off the protocol thread: syncs, execution and reads. */
 final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
-  private static final Path CPU_STATISTICS_FILE = Path.of("/proc/stat");
+
   private static final int MAX_QUEUED_PEER_READS = 256;
 
   private final RateLimitedLog misbehaviorLog =
@@ -32,7 +29,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final WorkerPool syncThread = new WorkerPool("sync", 1, 1);
   private final WorkerPool safetySyncThread = new WorkerPool("safety-sync", 1, 1);
   private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
-  private final CpuMeter cpuMeter = new CpuMeter(CPU_STATISTICS_FILE);
+
   private final WorkerPool readPool;
   private final WorkerPool backgroundReadPool =
       new WorkerPool("background-read", 1, MAX_QUEUED_PEER_READS);
@@ -166,11 +163,6 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
     timers.updateTracker(tracker -> tracker.onSaved(checkpoint.order().checkpoint().height()));
-  }
-
-  @Override
-  public OptionalInt measureCpuPercent() {
-    return cpuMeter.measureLoadPercent();
   }
 
   @Override

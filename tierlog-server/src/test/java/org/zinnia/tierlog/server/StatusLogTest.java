@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.mempool.entry.LoadState;
 import org.zinnia.tierlog.mempool.entry.LogCondition;
-import org.zinnia.tierlog.mempool.flow.LoadState;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -51,7 +51,7 @@ class StatusLogTest {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(0, 1, false, false),
+        new LoadState(0, 1, 0),
         Checkpoint.GENESIS,
         0,
         0,

@@ -31,7 +31,6 @@ import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Reply;
-import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
  * A message from one replica to another. The transport authenticates the sender, and may drop
@@ -283,16 +282,6 @@ public sealed interface PeerMessage extends Encodable {
   /** From a standby to all voters, and from any voter to tier 2's leader. */
   record MemberRecordReport(EngineId engine, MemberRecord record) implements Scoped {}
 
-  /**
-   * A lane's leader tells every replica that bundles are waiting in its queue. Nothing proves it.
-   */
-  record OverloadNotice(EngineId engine) implements Scoped {}
-
-  /**
-   * Withdraws the last {@link OverloadNotice}, if too few batches have followed for it to lapse.
-   */
-  record OverloadEnd(EngineId engine) implements Scoped {}
-
   /** To a neighbour: the commit certificates, unverified, of batches that the sender holds. */
   record LaneTips(EngineId engine, List<QuorumCertificate> commits) implements Scoped {
     public LaneTips {
@@ -443,11 +432,13 @@ public sealed interface PeerMessage extends Encodable {
     public enum Route {
       /** From the entry replica: pass it to the leader. */
       ENTRY,
+      /** Like {@link #ENTRY}, when over half of the member's credit is in use. */
+      CREDIT_REQUEST,
       /** From the entry replica: pass it to the leader, and send timeout votes if it stays out. */
       ESCALATED,
       /** From a committee member: do not pass it on again. */
       MEMBER,
-      /** From a committee member: the leader must admit it, even into a full queue. */
+      /** From a committee member: the leader must commit it by the inclusion deadline. */
       DEMANDED
     }
 
@@ -458,24 +449,18 @@ public sealed interface PeerMessage extends Encodable {
   }
 
   /**
-   * Follows a stream's bundles up to {@code sequence}. A leader that lacks any answers with a
-   * refusal.
+   * From a lane's leader to an entry replica: for the lifetime of a grant, bundles of {@code
+   * member} that cost up to {@code cost} may be on their way into the lane's batches.
+   *
+   * @param isThrottled whether the lane is full, so that the member gets only its fair share
    */
-  record StreamProbe(EngineId engine, StreamId stream, long sequence) implements Scoped {
-    @Override
-    public TrafficClass getTrafficClass() {
-      return TrafficClass.BULK;
+  record CreditGrant(EngineId engine, int member, long cost, boolean isThrottled)
+      implements Scoped {
+    public CreditGrant {
+      Checks.checkRange("member", member, 0, Integer.MAX_VALUE);
+      Checks.checkRange("cost", cost, 0, Limits.MAX_COUNTER);
     }
   }
-
-  /**
-   * The lane leader has dropped a bundle, and expects the stream's one at {@code sequence}.
-   *
-   * @param isDuplicate whether it had the bundle already; otherwise it has seen a gap or has no
-   *     room
-   */
-  record BundleRefusal(EngineId engine, StreamId stream, long sequence, boolean isDuplicate)
-      implements Scoped {}
 
   /**
    * Asks for a reply for the checkpoint at {@code height}, and for each later one for a few

@@ -10,7 +10,6 @@ import org.zinnia.tierlog.core.message.PeerMessage.BatchResponseEnd;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleRefusal;
 import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
@@ -35,7 +34,6 @@ import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.log.StreamId;
 
 /** Encodes a message as a type byte and then its fields in declaration order. */
 public final class PeerMessageCodec {
@@ -52,13 +50,13 @@ public final class PeerMessageCodec {
   private static final int BLOCK_RESPONSE = 8;
   private static final int STATUS = 9;
   private static final int BUNDLE_FORWARD = 10;
-  private static final int BUNDLE_REFUSAL = 11;
+  private static final int CREDIT_GRANT = 11;
   private static final int REPLY_REQUEST = 12;
   private static final int REPLY_DELIVERY = 13;
   private static final int EVIDENCE_REPORT = 14;
   private static final int SYNC = 15;
   private static final int GOVERNANCE_REPORT = 16;
-  private static final int OVERLOAD_NOTICE = 17;
+
   private static final int GROUP_BROADCAST = 18;
   private static final int GROUP_REPORT = 19;
   private static final int DIRECT_ROUTE_REQUEST = 20;
@@ -72,7 +70,7 @@ public final class PeerMessageCodec {
   private static final int MEMBER_RECORD_REPORT = 60;
   private static final int READINESS_QUERY = 24;
   private static final int READINESS_REPLY = 25;
-  private static final int STREAM_PROBE = 26;
+
   private static final int RELAY_PROBE = 27;
   private static final int RELAY_ECHO = 28;
   private static final int CLOCK_QUERY = 29;
@@ -81,7 +79,7 @@ public final class PeerMessageCodec {
   private static final int START_ANSWER = 32;
   private static final int TERM_NOTICE = 33;
   private static final int TERM_QUERY = 34;
-  private static final int OVERLOAD_END = 35;
+
   private static final int START_NOTICE = 45;
 
   private PeerMessageCodec() {}
@@ -145,8 +143,7 @@ public final class PeerMessageCodec {
               .write(m.target())
               .writeInt(m.maxAnswerBytes())
               .writeOptional(m.heldPrefix());
-      case PeerMessage.OverloadNotice m -> out.writeByte(OVERLOAD_NOTICE).write(m.engine());
-      case PeerMessage.OverloadEnd m -> out.writeByte(OVERLOAD_END).write(m.engine());
+
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
       case BlockRequest m ->
           out.writeByte(BLOCK_REQUEST)
@@ -170,14 +167,12 @@ public final class PeerMessageCodec {
               .write(m.engine())
               .writeByte(encodeRoute(m.route()))
               .write(m.bundle());
-      case PeerMessage.StreamProbe m ->
-          out.writeByte(STREAM_PROBE).write(m.engine()).write(m.stream()).writeLong(m.sequence());
-      case BundleRefusal m ->
-          out.writeByte(BUNDLE_REFUSAL)
+      case PeerMessage.CreditGrant m ->
+          out.writeByte(CREDIT_GRANT)
               .write(m.engine())
-              .write(m.stream())
-              .writeLong(m.sequence())
-              .writeBoolean(m.isDuplicate());
+              .writeInt(m.member())
+              .writeLong(m.cost())
+              .writeBoolean(m.isThrottled());
       case PeerMessage.StartNotice m -> out.writeByte(START_NOTICE).write(m.proof());
       case PeerMessage.StartQuery m -> out.writeByte(START_QUERY).write(m.nonce());
       case PeerMessage.StartAnswer m ->
@@ -243,8 +238,7 @@ public final class PeerMessageCodec {
               ProposalRef.decode(in),
               in.readInt(),
               in.readOptional(PrefixDigest::decode));
-      case OVERLOAD_NOTICE -> new PeerMessage.OverloadNotice(EngineId.decode(in));
-      case OVERLOAD_END -> new PeerMessage.OverloadEnd(EngineId.decode(in));
+
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       case BLOCK_REQUEST ->
           new BlockRequest(EngineId.decode(in), in.readLong(), ProposalRef.decode(in));
@@ -259,11 +253,9 @@ public final class PeerMessageCodec {
       case DIRECT_ROUTE_REQUEST -> new PeerMessage.DirectRouteRequest(EngineId.decode(in));
       case BUNDLE_FORWARD ->
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
-      case STREAM_PROBE ->
-          new PeerMessage.StreamProbe(EngineId.decode(in), StreamId.decode(in), in.readLong());
-      case BUNDLE_REFUSAL ->
-          new BundleRefusal(
-              EngineId.decode(in), StreamId.decode(in), in.readLong(), in.readBoolean());
+      case CREDIT_GRANT ->
+          new PeerMessage.CreditGrant(
+              EngineId.decode(in), in.readInt(), in.readLong(), in.readBoolean());
       case START_NOTICE -> new PeerMessage.StartNotice(StartProof.decode(in));
       case START_QUERY -> new PeerMessage.StartQuery(Nonce.decode(in));
       case START_ANSWER ->
@@ -307,6 +299,7 @@ public final class PeerMessageCodec {
       case ESCALATED -> 1;
       case MEMBER -> 2;
       case DEMANDED -> 3;
+      case CREDIT_REQUEST -> 4;
     };
   }
 
@@ -316,6 +309,7 @@ public final class PeerMessageCodec {
       case 1 -> BundleForward.Route.ESCALATED;
       case 2 -> BundleForward.Route.MEMBER;
       case 3 -> BundleForward.Route.DEMANDED;
+      case 4 -> BundleForward.Route.CREDIT_REQUEST;
       default -> throw new DecodeException("unknown bundle route " + code);
     };
   }

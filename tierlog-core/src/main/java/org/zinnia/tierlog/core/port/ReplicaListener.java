@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.core.port;
 
-import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -56,14 +55,6 @@ public interface ReplicaListener {
    * Reports a committed checkpoint for which enough replies have been collected. Heights increase.
    */
   void onSaved(SavedCheckpoint checkpoint);
-
-  /**
-   * Returns the CPU load of the machine since the last call, from 0 to 100, or nothing if it is
-   * unknown.
-   */
-  default OptionalInt measureCpuPercent() {
-    return OptionalInt.empty();
-  }
 
   /** Reports a message that no correct replica sends. It has been ignored. */
   void onMisbehavior(int member, String cause);

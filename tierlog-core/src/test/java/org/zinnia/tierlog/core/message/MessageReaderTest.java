@@ -17,7 +17,6 @@ import org.zinnia.tierlog.core.message.PeerMessage.BatchResponseEnd;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleRefusal;
 import org.zinnia.tierlog.core.message.PeerMessage.EvidenceReport;
 import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
@@ -131,15 +130,12 @@ class MessageReaderTest {
           new PeerMessage.RelayProbe(LANE, 1234),
           new PeerMessage.RelayEcho(LANE, 1234),
           new BatchResponseEnd(LANE),
-          new PeerMessage.OverloadNotice(LANE),
-          new PeerMessage.OverloadEnd(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
           new PeerMessage.Status(
               TOP_LAYER, 4, 0, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
           new BundleForward(LANE, BundleForward.Route.ESCALATED, bundle.getBundle()),
-          new PeerMessage.StreamProbe(LANE, STREAM, 7),
-          new BundleRefusal(LANE, STREAM, 7, true),
+          new PeerMessage.CreditGrant(LANE, STREAM.member(), 7, true),
           new PeerMessage.Sync(new SyncMessage.SnapshotRequest(1, 9)),
           new PeerMessage.Sync(
               new SyncMessage.SnapshotOffer(

@@ -87,7 +87,7 @@ public final class BatchPublisher {
 
   /** Stores and relays a batch whose body is empty or the last result of {@link #selectBody}. */
   public void addOwnBatch(Proposal proposal, BatchBody body) {
-    int chunkedBytes = chunks == null || body.getBundles().isEmpty() ? 0 : chunks.getChunkedBytes();
+    int chunkedBytes = getChunkedBytes(body);
     lastProposed =
         new Arrival(
             self,
@@ -138,9 +138,9 @@ public final class BatchPublisher {
     sender.onConnectionLost(member);
   }
 
-  /** Returns for how long this leader's batches wait in the queues of the lane's relays. */
-  public int computeQueueDelayMs() {
-    return sender.computeQueueDelayMs();
+  /** Returns how much of {@code body}, as for {@link #addOwnBatch}, was sent in chunks. */
+  public int getChunkedBytes(BatchBody body) {
+    return chunks == null || body.getBundles().isEmpty() ? 0 : chunks.getChunkedBytes();
   }
 
   /** Tells {@code leader} about this replica's relay queue, if a report is due. */

@@ -91,10 +91,7 @@ final class BatchReceiver {
     long position = store.appendBatch(proposal, arrival.body());
     lane.addBatch(sender, proposal, position, arrival.bundles());
     if (!environment.isCatchingUp().getAsBoolean()) {
-      environment
-          .flow()
-          .onBatch(
-              lane.getIndex(), proposal.getHeight(), !arrival.bundles().isEmpty(), sender == self);
+
       BatchDelivery push = arrival.createPush(null);
       if (sender != self && lane.getCommittee().contains(self)) {
         gate.onStored(push);

@@ -9,13 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
-import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** The batches of one lane that a replica holds above the lane's ordered tip, which is the root. */
@@ -89,20 +86,6 @@ public final class LaneChain implements Chain {
       batch = getBatch(batch.proposal().getParent());
     }
     return batch != null && batch.getRef().height() > height;
-  }
-
-  /**
-   * Returns the sequence that follows the stream's bundles of the current writer generation up to
-   * {@code tip}, or 0 if there are none.
-   */
-  public long findEndSequence(StreamId stream, ProposalRef tip, StreamCounters counters) {
-    return getPath(0, tip).stream()
-        .flatMap(batch -> batch.bundles().stream())
-        .map(HeldBatch.Slot::header)
-        .filter(header -> header.stream().equals(stream) && counters.matchesGeneration(header))
-        .mapToLong(BundleHeader::getEndSequence)
-        .max()
-        .orElse(0);
   }
 
   SourceQuotas getQuotas() {

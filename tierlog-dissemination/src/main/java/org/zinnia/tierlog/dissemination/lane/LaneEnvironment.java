@@ -3,7 +3,6 @@ package org.zinnia.tierlog.dissemination.lane;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.zinnia.tierlog.dissemination.fetch.CongestionControl;
 import org.zinnia.tierlog.dissemination.relay.RelayExemption;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -18,7 +17,6 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 public record LaneEnvironment(
     Epoch epoch,
     List<Lane> lanes,
-    CongestionControl flow,
     RelayExemption exemption,
     Consumer<Proposal> batchInspector,
     BooleanSupplier isCatchingUp) {}

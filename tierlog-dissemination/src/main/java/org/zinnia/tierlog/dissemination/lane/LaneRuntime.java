@@ -142,12 +142,7 @@ final class LaneRuntime {
       }
       case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
       case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
-      case PeerMessage.RelayEcho echo -> {
-        relay.onEcho(sender, echo);
-        if (voter != null) {
-          environment.flow().onUploadQueueDelay(relay.computeQueueDelayMs());
-        }
-      }
+      case PeerMessage.RelayEcho echo -> relay.onEcho(sender, echo);
       case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
       default ->
           misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());

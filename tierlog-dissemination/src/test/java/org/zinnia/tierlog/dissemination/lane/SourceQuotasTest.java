@@ -37,12 +37,7 @@ class SourceQuotasTest {
           fixture.store,
           fixture.misbehavior,
           new LaneEnvironment(
-              epoch,
-              fixture.lanes,
-              new IdleLinks(),
-              new RelayExemption(1, () -> false),
-              _ -> {},
-              () -> false));
+              epoch, fixture.lanes, new RelayExemption(1, () -> false), _ -> {}, () -> false));
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {

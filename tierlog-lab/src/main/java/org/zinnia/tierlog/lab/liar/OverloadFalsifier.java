@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.liar;
 
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -11,28 +12,29 @@ import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
- * As a lane leader, sends false overload notices and admits one bundle of each stream just before
- * its entry replica would move it. It admits escalated bundles at once.
+ * As a lane leader, admits one bundle of each stream just before its entry replica would hedge it,
+ * and grants no credit. It admits what validators forward at once.
  */
 final class OverloadFalsifier extends Behavior {
 
-  /**
-   * A stream moves after four target delays without an ordered bundle. Ordering takes up to one.
-   */
-  private static final int RELEASE_TARGET_DELAYS = 3;
-
   private final Map<StreamId, HeldStream> streams = new LinkedHashMap<>();
-  private final Deadline nextNotice;
 
   private record HeldStream(Deadline nextRelease, NavigableMap<Long, Runnable> releases) {}
 
   OverloadFalsifier(LiarContext context, Network next) {
     super(context, next);
-    this.nextNotice = new Deadline(context.getClock());
+  }
+
+  @Override
+  public void multicast(Collection<Integer> members, PeerMessage message) {
+    if (!(message instanceof PeerMessage.CreditGrant)) {
+      next.multicast(members, message);
+    }
   }
 
   @Override
@@ -41,7 +43,8 @@ final class OverloadFalsifier extends Behavior {
       case BundleForward forward
           when isLeader(forward.engine())
               && message.isVerified()
-              && forward.route() != BundleForward.Route.MEMBER -> {
+              && forward.route() != BundleForward.Route.MEMBER
+              && forward.route() != BundleForward.Route.DEMANDED -> {
         BundleHeader header = message.getBundles().getFirst().getHeader();
         streams
             .computeIfAbsent(header.stream(), _ -> createStream())
@@ -49,7 +52,7 @@ final class OverloadFalsifier extends Behavior {
             .put(header.firstSequence(), () -> context.injectMessage(sender, forward));
         yield false;
       }
-      case PeerMessage.StreamProbe probe -> !isLeader(probe.engine());
+
       default -> true;
     };
   }
@@ -62,19 +65,13 @@ final class OverloadFalsifier extends Behavior {
       streams.clear();
       return;
     }
-    if (nextNotice.restartIfExpired(epoch.getTiming().roundTripMs())) {
-      next.multicast(
-          epoch.getValidators().getMembers().stream()
-              .filter(member -> member != context.getSelf())
-              .toList(),
-          new PeerMessage.OverloadNotice(lane));
-      context.reportDeviation(Deviation.FALSE_STATUS);
-    }
+
     for (HeldStream stream : streams.values()) {
       if (!stream.releases().isEmpty()
           && stream.nextRelease().restartIfExpired(getReleaseIntervalMs())) {
         stream.releases().pollFirstEntry().getValue().run();
         context.getClock().requestPoll();
+        context.reportDeviation(Deviation.FALSE_STATUS);
       }
     }
   }
@@ -86,7 +83,8 @@ final class OverloadFalsifier extends Behavior {
   }
 
   private long getReleaseIntervalMs() {
-    return (long) RELEASE_TARGET_DELAYS * context.getEpoch().getTiming().targetDelayMs();
+    Timing timing = context.getEpoch().getTiming();
+    return (long) timing.minHedgeDelayMs() - timing.laneIntervalMs();
   }
 
   private boolean isLeader(EngineId lane) {

@@ -35,7 +35,7 @@ class LoadSimulationTest {
   }
 
   @Test
-  void leadersThatTrickleUnderFalseOverloadNoticesAreReplaced() {
+  void bundlesBypassLeadersThatAdmitThemSlowly() {
     LoadFault fault = LoadFault.parse("falsify_overload:even");
     LoadScenario scenario =
         new LoadScenario(14, 2, LoadScenario.CONTINENTAL, 2, 480, 33, fault, 2, 7, 0);

@@ -65,7 +65,7 @@ class StarvedStreamTest {
                   .getLast()
                   .multicast(
                       committee.getMembers().stream().filter(member -> member != leader).toList(),
-                      new PeerMessage.OverloadNotice(committee.getEngine()));
+                      new PeerMessage.CreditGrant(committee.getEngine(), victim, 0, true));
             }
             return replica.poll();
           }

@@ -1,10 +1,10 @@
 package org.zinnia.tierlog.mempool.entry;
 
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -17,7 +17,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -31,8 +31,6 @@ public final class EntryReplica {
   /** A stream that makes no progress for this many target delays is dropped. Its client resends. */
   private static final int EXPIRY_TARGET_DELAYS = 120;
 
-  private static final long MIN_ALLOWANCE = 128 << 10;
-
   private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
@@ -40,12 +38,14 @@ public final class EntryReplica {
   private final EntryQuotas quotas;
   private final LogProgress progress;
   private final Deadline nextCheck;
-  private final Map<StreamId, PendingStream> streams = new LinkedHashMap<>();
+  private final PendingStreams streams = new PendingStreams();
   private Timing timing;
-  private FlowControl flow;
+  private LoadMeter load;
   private int memberCount;
+  private CreditSender sender;
   private StreamRouter router;
   private List<LaneCursor> cursors;
+  private long hedgeCount;
 
   public EntryReplica(
       StepClock clock,
@@ -53,7 +53,7 @@ public final class EntryReplica {
       RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
-      FlowControl flow,
+      LoadMeter load,
       StreamCounters counters) {
     this.clock = clock;
     this.outbox = outbox;
@@ -62,19 +62,21 @@ public final class EntryReplica {
     this.quotas = new EntryQuotas(outbox.getSelf());
     this.progress = new LogProgress(clock);
     this.nextCheck = new Deadline(clock);
-    startEpoch(epoch, lanes, flow);
+    startEpoch(epoch, lanes, load);
   }
 
   /** Resends everything that is still authorised to the lanes of {@code epoch}. */
-  public void startEpoch(Epoch epoch, List<Lane> lanes, FlowControl flow) {
-    this.flow = flow;
+  public void startEpoch(Epoch epoch, List<Lane> lanes, LoadMeter load) {
+    this.load = load;
     timing = epoch.getTiming();
     memberCount = epoch.getValidators().getSize();
+    sender = new CreditSender(clock, outbox, epoch, lanes, load, streams);
     router =
-        new StreamRouter(clock, outbox, random, epoch, lanes, flow, progress, counters, streams);
+        new StreamRouter(clock, outbox, random, epoch, lanes, load, progress, counters, sender);
     cursors = lanes.stream().map(LaneCursor::new).toList();
     removeStreams(stream -> !stream.isAuthorized(epoch));
-    streams.forEach(router::adoptStream);
+    streams.listStreams().forEach(router::assignStream);
+    sendAllBundles();
   }
 
   public boolean hasPendingBundles() {
@@ -87,16 +89,25 @@ public final class EntryReplica {
   }
 
   public LogCondition getLogCondition() {
-    return router.getLogCondition();
+    if (progress.limitToRunningMs(Long.MAX_VALUE) < timing.targetDelayMs()) {
+      return LogCondition.STALLED;
+    }
+    // A false report only makes a client wait longer before it hedges.
+    boolean isOverloaded =
+        sender.hasThrottledMember() || 2 * load.getOrderDelayMs() > timing.orderWindowMs();
+    return isOverloaded ? LogCondition.OVERLOADED : LogCondition.NORMAL;
+  }
+
+  public LoadState getLoadState() {
+    long throttledCount =
+        streams.getMembers().stream().filter(member -> getAllowance(member) <= 0).count();
+    return new LoadState(
+        sender.computeTotalCredit(outbox.getSelf()), (int) throttledCount, hedgeCount);
   }
 
   /** Returns the {@link Cost} that {@code member} may submit now. If positive, any bundle fits. */
   public long getAllowance(int member) {
-    long allowance = Math.max(MIN_ALLOWANCE, flow.getMeasuredWindow(0) * cursors.size() / 4);
-    for (Map.Entry<StreamId, PendingStream> stream : streams.entrySet()) {
-      allowance -= stream.getKey().member() == member ? stream.getValue().computeUnsentCost() : 0;
-    }
-    return allowance;
+    return sender.getAllowance(member);
   }
 
   public Admission submit(VerifiedBundle bundle) {
@@ -113,7 +124,9 @@ public final class EntryReplica {
           timing.roundTripMs());
     }
     PendingStream stream =
-        Objects.requireNonNullElseGet(streams.get(id), () -> router.createStream(id));
+        Objects.requireNonNullElseGet(
+            streams.findStream(id),
+            () -> new PendingStream(id, counters.getNextSequence(id), clock.getNowMs()));
     boolean followsGap = stream.followsGap(header);
     if (!quotas.hasRoom(id.member(), Cost.computeBundleCost(bundle), followsGap, memberCount)) {
       return new Admission.Refused(
@@ -125,19 +138,19 @@ public final class EntryReplica {
           timing.roundTripMs());
     }
 
+    if (stream.isEmpty()) {
+      streams.addStream(stream);
+      router.assignStream(stream);
+    }
     long previousCost = stream.getCost();
-    streams.put(id, stream);
-    stream.addBundle(bundle);
+    stream.addBundle(bundle, clock.getNowMs());
     quotas.addCost(id.member(), stream.getCost() - previousCost);
-    router.sendUnsent(stream);
+    sender.sendBundles(id.member());
     return new Admission.Accepted();
   }
 
-  public void onRefusal(int sender, PeerMessage.BundleRefusal refusal) {
-    PendingStream stream = streams.get(refusal.stream());
-    if (stream != null) {
-      router.onRefusal(sender, refusal, stream);
-    }
+  public void onGrant(int leader, PeerMessage.CreditGrant grant) {
+    sender.onGrant(leader, grant);
   }
 
   /**
@@ -145,19 +158,29 @@ public final class EntryReplica {
    * catching up.
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
+    boolean endsOutage = progress.isInOutage();
     progress.onCommitted(isCurrent, timing.proposalTimeoutMs());
     if (streams.isEmpty()) {
       return;
     }
 
-    removeStreams(stream -> !counters.matchesGeneration(stream.getFirstBundle().getHeader()));
+    removeStreams(stream -> !counters.matchesGeneration(stream.getFirstHeader()));
+    Set<StreamId> orderedStreams = new HashSet<>();
     for (StoredRun stored : block.runs()) {
       StreamId id = stored.run().bundle().stream();
-      PendingStream stream = streams.get(id);
-      if (stream != null) {
-        onOrdered(id, stream, block.batches().get(stored.batchIndex()).lane());
+      PendingStream stream = streams.findStream(id);
+      if (stream != null && orderedStreams.add(id)) {
+        long previousCost = stream.getCost();
+        router.onOrdered(stream, block.batches().get(stored.batchIndex()).lane());
+        quotas.addCost(id.member(), stream.getCost() - previousCost);
       }
     }
+    removeStreams(PendingStream::isEmpty);
+    if (endsOutage) {
+      // The outage may have lost bundles on their way, for which no lane is to blame.
+      streams.listStreams().forEach(router::restartStream);
+    }
+    sendAllBundles();
   }
 
   public void poll() {
@@ -166,54 +189,47 @@ public final class EntryReplica {
       long expiryMs = (long) EXPIRY_TARGET_DELAYS * timing.targetDelayMs();
       removeStreams(
           stream -> progress.limitToRunningMs(stream.getUnorderedMs(clock.getNowMs())) > expiryMs);
-      router.checkTimeouts();
+      hedgeCount += router.checkStreams(streams.listStreams());
+      sendAllBundles();
     }
   }
 
   private void followLane(LaneCursor cursor) {
     Lane lane = cursor.getLane();
     if (cursor.takeViewChange()) {
-      streams.forEach(
-          (id, stream) -> {
-            if (stream.getLane() == lane.getIndex()) {
-              router.onLeaderChange(id, stream, lane);
-            }
-          });
+      router.onLeaderChange(
+          lane,
+          streams.listStreams().stream()
+              .filter(stream -> stream.getLane() == lane.getIndex())
+              .toList());
+      sendAllBundles();
     }
 
     for (HeldBatch batch : cursor.takeNewBatches()) {
+      BitSet servedMembers = new BitSet();
       for (HeldBatch.Slot slot : batch.bundles()) {
-        PendingStream stream = streams.get(slot.header().stream());
+        PendingStream stream = streams.findStream(slot.header().stream());
         if (stream != null
             && stream.getLane() == lane.getIndex()
             && counters.matchesGeneration(slot.header())) {
           stream.onBatched(slot.header(), clock.getNowMs());
-          router.sendUnsent(stream);
+          servedMembers.set(stream.getId().member());
         }
       }
-    }
-  }
-
-  private void onOrdered(StreamId id, PendingStream stream, int lane) {
-    long previousCost = stream.getCost();
-    boolean wasProbing = stream.getFailureCount() > 1;
-    stream.onOrdered(counters.getNextSequence(id), clock.getNowMs());
-    quotas.addCost(id.member(), stream.getCost() - previousCost);
-    if (stream.isEmpty()) {
-      streams.remove(id);
-    } else {
-      router.onOrdered(id, stream, lane, wasProbing);
+      servedMembers.stream().forEach(sender::sendBundles);
     }
   }
 
   private void removeStreams(Predicate<PendingStream> isObsolete) {
-    for (Iterator<Map.Entry<StreamId, PendingStream>> iterator = streams.entrySet().iterator();
-        iterator.hasNext(); ) {
-      Map.Entry<StreamId, PendingStream> entry = iterator.next();
-      if (isObsolete.test(entry.getValue())) {
-        quotas.addCost(entry.getKey().member(), -entry.getValue().getCost());
-        iterator.remove();
+    for (PendingStream stream : streams.listStreams()) {
+      if (isObsolete.test(stream)) {
+        quotas.addCost(stream.getId().member(), -stream.getCost());
+        streams.removeStream(stream.getId());
       }
     }
+  }
+
+  private void sendAllBundles() {
+    streams.getMembers().forEach(sender::sendBundles);
   }
 }

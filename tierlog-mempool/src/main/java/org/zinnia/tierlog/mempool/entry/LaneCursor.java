@@ -6,6 +6,7 @@ import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneChain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * How far an entry replica has read one lane. A batch acknowledges its bundles without a message.
@@ -32,21 +33,31 @@ final class LaneCursor {
     return !view.equals(previous);
   }
 
-  /**
-   * Returns the batches that have arrived since the last call, without those of earlier views,
-   * which may be abandoned.
-   */
+  /** Returns the batches of {@link #listLiveBatches} that are new since the last call. */
   List<HeldBatch> takeNewBatches() {
     LaneChain chain = lane.getChain();
     ProposalRef previous = newest;
     newest = chain.getNewest();
-    if (newest.equals(previous)) {
+    if (newest.equals(previous) || !isOfCurrentView(lane, newest)) {
       return List.of();
     }
-    return chain
-        .getPath(chain.isAncestor(previous, newest) ? previous.height() : 0, newest)
-        .stream()
-        .filter(batch -> !view.isAbove(batch.proposal().getView()))
-        .toList();
+    boolean extendsLiveBranch =
+        isOfCurrentView(lane, previous) && chain.isAncestor(previous, newest);
+    return chain.getPath(extendsLiveBranch ? previous.height() : 0, newest);
+  }
+
+  /**
+   * Lists the unordered batches that are ordered if the lane's view lasts. An uncommitted batch of
+   * an earlier view is among them only once the current view has extended it.
+   */
+  static List<HeldBatch> listLiveBatches(Lane lane) {
+    ProposalRef tip = lane.getChain().getNewest();
+    return lane.getChain()
+        .getPath(0, isOfCurrentView(lane, tip) ? tip : lane.getStatus().committed());
+  }
+
+  private static boolean isOfCurrentView(Lane lane, ProposalRef batch) {
+    Proposal proposal = lane.getChain().getProposal(batch);
+    return proposal != null && !lane.getView().isAbove(proposal.getView());
   }
 }

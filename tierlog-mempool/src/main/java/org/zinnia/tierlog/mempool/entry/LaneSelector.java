@@ -6,198 +6,223 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
-import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
-/** An entry replica's opinion of one epoch's lanes, and its choice among them. */
+/**
+ * An entry replica's choice among one epoch's lanes. A lane's latency runs from a bundle's
+ * acceptance to its order, so a leader that grants little credit loses traffic as a slow one does.
+ */
 final class LaneSelector {
-  /** A leader that has lost a bundle is avoided for this many target delays, unless replaced. */
-  private static final int SUSPICION_TARGET_DELAYS = 32;
+  /** Lanes within this multiple of the lowest latency are equally good, which prevents herding. */
+  private static final double LATENCY_TOLERANCE_FACTOR = 1.5;
+
+  /** A lane that holds less than this share of its window is nearly idle. */
+  private static final double IDLE_WINDOW_SHARE = 0.125;
+
+  // In target delays.
+  private static final int MIN_BACKOFF = 2;
+  private static final int SUSPENSION = 4;
+  private static final int MAX_BACKOFF = 32;
+  private static final int FAILURE_LIFETIME = 16;
+  private static final int SAMPLE_LIFETIME = 8;
+  private static final int MAX_USUAL_LATENCY = 2;
+
+  /** The retry budget counts in millionths of a member's credit, and holds two whole ones. */
+  private static final long CREDIT_UNIT_COUNT = 1_000_000;
+
+  private static final long MAX_RETRY_BUDGET = 2 * CREDIT_UNIT_COUNT;
+  private static final double RETRY_RATIO = 0.05;
 
   private final StepClock clock;
   private final RandomGenerator random;
   private final Epoch epoch;
-  private final Timing timing;
+  private final long targetDelayMs;
   private final List<Lane> lanes;
-  private final FlowControl flow;
+  private final LoadMeter load;
   private final LogProgress progress;
-  private final Map<StreamId, PendingStream> streams;
-  private final SlowLaneDetector slowLanes;
-  private final Map<Integer, Suspicion> suspicions = new HashMap<>();
-
-  /** When at most half of the lanes were last seen taking bundles. */
-  private long lastInactiveMs;
-
-  /** The {@code forwarder} is a random member, in case only the path to the leader is broken. */
-  private record Suspicion(int leader, long untilMs, int forwarder) {}
+  private final PeerSelector peers;
+  private final Map<Integer, Long> sampleTimesMs = new HashMap<>();
+  private List<Lane> goodLanes;
+  private long usualLatencyMs;
 
   LaneSelector(
       StepClock clock,
       RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
-      FlowControl flow,
-      LogProgress progress,
-      Map<StreamId, PendingStream> streams) {
+      LoadMeter load,
+      LogProgress progress) {
     this.clock = clock;
     this.random = random;
     this.epoch = epoch;
-    this.timing = epoch.getTiming();
+    this.targetDelayMs = epoch.getTiming().targetDelayMs();
     this.lanes = lanes;
-    this.flow = flow;
+    this.load = load;
     this.progress = progress;
-    this.streams = streams;
-    this.slowLanes = new SlowLaneDetector(clock, lanes, flow);
+    this.peers =
+        new PeerSelector(
+            new PeerSelector.Settings(
+                targetDelayMs / 2,
+                MIN_BACKOFF * targetDelayMs,
+                MAX_BACKOFF * targetDelayMs,
+                FAILURE_LIFETIME * targetDelayMs,
+                RETRY_RATIO,
+                MAX_RETRY_BUDGET));
+    this.goodLanes = lanes;
+    rankLanes();
   }
 
-  /** Returns whether the lane is suspended, or holds bundles that tier 2 does not order. */
-  boolean isStalled(Lane lane) {
+  /** Returns the latency of the quickest lane that this replica has recently used. */
+  long getUsualLatencyMs() {
+    return usualLatencyMs;
+  }
+
+  /** Returns whether the lane is suspended, has failed a bundle, or is not being ordered. */
+  boolean isFailing(Lane lane) {
     return lane.isSuspended()
-        || progress.limitToRunningMs(lane.getWaitingMs()) > flow.getTargetDelayMs();
+        || peers.isInBackoff(lane.getIndex(), clock.getNowMs())
+        || progress.limitToRunningMs(lane.getWaitingMs()) > targetDelayMs;
   }
 
-  boolean isHealthy(Lane lane) {
-    return !isStalled(lane) && findSuspicion(lane) == null;
-  }
-
-  /** Returns whether some other lane is taking bundles, with no queue at its leader. */
-  boolean hasBetterLane(Lane current) {
-    return lanes.stream()
-        .anyMatch(lane -> !lane.equals(current) && isActive(lane) && hasRoom(lane));
-  }
-
-  /**
-   * Returns whether {@code current} is slow while another lane is idle. An idle lane has shown no
-   * rate, but it shows that the cluster is not overloaded.
-   */
-  boolean isSlowBesideIdleLane(Lane current) {
-    return slowLanes.isLaneSlow(current)
-        && lanes.stream()
-            .anyMatch(lane -> hasRoom(lane) && lane.getSilenceMs() > flow.getTargetDelayMs());
-  }
-
-  void sampleActivity() {
-    slowLanes.sampleLanes(progress);
-    if (2 * lanes.stream().filter(this::isActive).count() <= lanes.size()) {
-      lastInactiveMs = clock.getNowMs();
+  /** Updates the usual latency and the lanes that streams may be assigned to. */
+  void rankLanes() {
+    long nowMs = clock.getNowMs();
+    for (Lane lane : lanes) {
+      long sampledMs = sampleTimesMs.getOrDefault(lane.getIndex(), nowMs);
+      if (nowMs - sampledMs > SAMPLE_LIFETIME * targetDelayMs
+          && !peers.hasFailed(lane.getIndex(), nowMs)) {
+        resetLane(lane);
+      }
     }
+    usualLatencyMs =
+        Math.min(
+            MAX_USUAL_LATENCY * targetDelayMs,
+            sampleTimesMs.keySet().stream()
+                .mapToLong(peers::getLatencyMs)
+                .min()
+                .orElse(targetDelayMs / 2));
+
+    List<Lane> working = lanes.stream().filter(lane -> !isFailing(lane)).toList();
+    long minLatencyMs = working.stream().mapToLong(this::getLatencyMs).min().orElse(0);
+    double maxLatencyMs = LATENCY_TOLERANCE_FACTOR * minLatencyMs + epoch.getTiming().roundTripMs();
+    goodLanes = working.stream().filter(lane -> getLatencyMs(lane) <= maxLatencyMs).toList();
   }
 
   /**
-   * Returns the part of the last {@code elapsedMs} in which a correct lane could take bundles.
-   * Until the windows are full, that needs no tier 2.
-   */
-  long limitToBatchingMs(long elapsedMs) {
-    return Math.max(
-        progress.limitToRunningMs(elapsedMs),
-        Math.min(elapsedMs, clock.getNowMs() - lastInactiveMs));
-  }
-
-  void suspectLeader(Lane lane) {
-    List<Integer> members = lane.getCommittee().getMembers();
-    suspicions.put(
-        lane.getIndex(),
-        new Suspicion(
-            lane.getLeader(),
-            clock.getNowMs() + (long) SUSPICION_TARGET_DELAYS * timing.targetDelayMs(),
-            members.get(random.nextInt(members.size()))));
-  }
-
-  /** Returns a member that can pass bundles to a suspected leader, or else the leader. */
-  int getForwarder(Lane lane) {
-    Suspicion suspicion = findSuspicion(lane);
-    return suspicion == null ? lane.getLeader() : suspicion.forwarder();
-  }
-
-  /**
-   * Chooses a lane for a stream with nothing in flight. Successive streams have successive home
-   * lanes, which do not depend on the entry replica, so one leader sees and drops the copies that
-   * several entry replicas send.
+   * Chooses the stream's home lane if it is good. Home lanes spread the streams evenly, and let one
+   * leader drop the copies that several entry replicas send.
    */
   Lane chooseLane(StreamId stream) {
     Lane home = getHomeLane(stream);
-    if (isHealthy(home) && (hasRoom(home) || !hasBetterLane(home))) {
-      return home;
-    }
-    Lane other = chooseOtherLane(stream, home);
-    // Room does not last in an overload, and a member has one share of a lane for all its streams.
-    boolean isCrowded = flow.isClusterOverloaded() && countSiblings(stream)[other.getIndex()] > 0;
-    return isHealthy(home) && isCrowded ? home : other;
-  }
-
-  Lane getHomeLane(StreamId stream) {
-    return lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
+    return isGood(home) || (goodLanes.isEmpty() && !home.isSuspended())
+        ? home
+        : chooseOtherLane(home);
   }
 
   /**
-   * Returns whether, in an overload, the stream divides its member's share of {@code current} with
-   * another one, and leaves the share of its home lane unused.
+   * Draws a good lane, or else the least bad. It is {@code current} if all others are suspended.
    */
-  boolean isCrowdingSibling(StreamId stream, Lane current) {
-    Lane home = getHomeLane(stream);
-    if (home.equals(current)
-        || !flow.isClusterOverloaded()
-        || !isHealthy(home)
-        || !isActive(home)) {
-      return false;
-    }
-    int[] siblingCounts = countSiblings(stream);
-    return siblingCounts[current.getIndex()] > 1 && siblingCounts[home.getIndex()] == 0;
+  Lane chooseOtherLane(Lane current) {
+    return drawBestLane(lanes, current);
   }
 
-  /** Draws one of the best lanes, which is {@code current} only if all others are suspended. */
-  Lane chooseOtherLane(StreamId stream, Lane current) {
-    int[] siblingCounts = countSiblings(stream);
-    List<Lane> shuffled = new ArrayList<>(lanes);
+  private Lane drawBestLane(List<Lane> candidates, Lane current) {
+    List<Lane> shuffled = new ArrayList<>(candidates);
     Collections.shuffle(shuffled, random);
     return Collections.min(
         shuffled,
         Comparator.comparing(Lane::isSuspended)
             .thenComparing(current::equals)
-            .thenComparing(this::isStalled)
-            .thenComparing(lane -> !isHealthy(lane))
-            .thenComparing(lane -> !isActive(lane))
-            .thenComparing(lane -> !hasRoom(lane))
-            .thenComparingInt(lane -> siblingCounts[lane.getIndex()]));
-  }
-
-  boolean hasRoom(Lane lane) {
-    return isHealthy(lane) && !flow.isLaneOverloaded(lane.getIndex());
+            .thenComparing(this::isFailing)
+            .thenComparing(lane -> peers.hasFailed(lane.getIndex(), clock.getNowMs()))
+            .thenComparing(lane -> lane.getWaitingMs() > epoch.getTiming().minHedgeDelayMs())
+            .thenComparing(lane -> !goodLanes.contains(lane)));
   }
 
   /**
-   * Counts by lane the pending streams with nearby numbers, over which a client spreads its load.
+   * Finds a lane that {@code hasSpareCredit}, if the stream {@code isThrottled} or {@code current}
+   * is not good. Otherwise a stream only returns to its home lane, once that is about as quick.
    */
-  private int[] countSiblings(StreamId stream) {
-    int[] counts = new int[lanes.size()];
-    IntStream.range(
-            Math.max(0, stream.stream() - lanes.size() + 1),
-            Math.min(stream.stream() + lanes.size(), Limits.MAX_STREAMS_PER_MEMBER))
-        .mapToObj(number -> streams.get(new StreamId(stream.member(), number)))
-        .filter(Objects::nonNull)
-        .forEach(sibling -> counts[sibling.getLane()]++);
-    return counts;
+  Optional<Lane> findBetterLane(
+      StreamId stream, Lane current, boolean isThrottled, Predicate<Lane> hasSpareCredit) {
+    long maxLatencyMs = getLatencyMs(current) + epoch.getTiming().roundTripMs();
+    List<Lane> candidates =
+        lanes.stream()
+            .filter(
+                lane -> !lane.equals(current) && (isThrottled ? !isFailing(lane) : isGood(lane)))
+            .filter(
+                lane ->
+                    (isThrottled && isNearlyIdle(lane))
+                        || (hasSpareCredit.test(lane) && getLatencyMs(lane) <= maxLatencyMs))
+            .toList();
+    Lane home = getHomeLane(stream);
+    if (candidates.contains(home) && isGood(home)) {
+      return Optional.of(home);
+    }
+    return candidates.isEmpty() || (isGood(current) && !isThrottled)
+        ? Optional.empty()
+        : Optional.of(drawBestLane(candidates, current));
   }
 
-  private boolean isActive(Lane lane) {
-    return lane.getSilenceMs() < flow.getBatchingTimeoutMs() / 2;
+  void recordLatency(int lane, long latencyMs) {
+    if (!sampleTimesMs.containsKey(lane)) {
+      // One sample may be that of a copy, which another replica had sent long before.
+      peers.recordSuccess(lane, usualLatencyMs);
+    }
+    peers.recordSuccess(lane, latencyMs);
+    sampleTimesMs.put(lane, clock.getNowMs());
   }
 
-  private @Nullable Suspicion findSuspicion(Lane lane) {
-    Suspicion suspicion = suspicions.get(lane.getIndex());
-    return suspicion != null
-            && suspicion.leader() == lane.getLeader()
-            && clock.getNowMs() < suspicion.untilMs()
-        ? suspicion
-        : null;
+  void recordFailure(Lane lane) {
+    peers.recordFailure(lane.getIndex(), clock.getNowMs());
+  }
+
+  /** Avoids a lane that is slow to be ordered. Tier 2 may be the cause, so this is no failure. */
+  void suspendLane(Lane lane) {
+    peers.suspendPeer(lane.getIndex(), clock.getNowMs() + SUSPENSION * targetDelayMs);
+  }
+
+  /** Discards the lane's samples and failures, as for a new leader. */
+  void resetLane(Lane lane) {
+    peers.resetPeer(lane.getIndex());
+    sampleTimesMs.remove(lane.getIndex());
+  }
+
+  /** Reports that {@code creditShare} of a member's credit has been ordered. */
+  void depositHedgeBudget(double creditShare) {
+    peers.depositRetryBudget((long) (creditShare * CREDIT_UNIT_COUNT));
+  }
+
+  boolean tryWithdrawHedgeBudget(double creditShare) {
+    return peers.tryWithdrawRetryBudget((long) (Math.min(1, creditShare) * CREDIT_UNIT_COUNT));
+  }
+
+  /** What this replica has seen of such a lane is outdated. */
+  private boolean isNearlyIdle(Lane lane) {
+    return lane.getBacklogCost() < IDLE_WINDOW_SHARE * load.getLaneWindow(lane.getIndex());
+  }
+
+  private boolean isGood(Lane lane) {
+    return goodLanes.contains(lane)
+        && !isFailing(lane)
+        && !peers.hasFailed(lane.getIndex(), clock.getNowMs());
+  }
+
+  private long getLatencyMs(Lane lane) {
+    return sampleTimesMs.containsKey(lane.getIndex())
+        ? peers.getLatencyMs(lane.getIndex())
+        : usualLatencyMs;
+  }
+
+  private Lane getHomeLane(StreamId stream) {
+    return lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
   }
 }

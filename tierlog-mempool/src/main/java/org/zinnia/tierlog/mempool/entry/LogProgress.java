@@ -9,9 +9,14 @@ final class LogProgress {
    */
   private static final int MIN_RESTART_INTERVAL_TIMEOUTS = 4;
 
+  /** A stall of this many stall timeouts has outlasted a change of leader. */
+  private static final int OUTAGE_TIMEOUTS = 3;
+
   private final StepClock clock;
   private long committedMs;
   private long stalledAtMs;
+  private long outageAtMs;
+  private long outageEndMs;
   private long resumedMs = Long.MIN_VALUE / 2;
 
   LogProgress(StepClock clock) {
@@ -25,8 +30,19 @@ final class LogProgress {
         || (isStalled() && nowMs - resumedMs > MIN_RESTART_INTERVAL_TIMEOUTS * stallTimeoutMs)) {
       resumedMs = nowMs;
     }
+    outageEndMs = isInOutage() ? nowMs : outageEndMs;
     committedMs = nowMs;
     stalledAtMs = nowMs + stallTimeoutMs;
+    outageAtMs = nowMs + OUTAGE_TIMEOUTS * stallTimeoutMs;
+  }
+
+  /** Returns how long ago the last outage ended. */
+  long getRecoveryMs() {
+    return clock.getNowMs() - outageEndMs;
+  }
+
+  boolean isInOutage() {
+    return clock.getNowMs() >= outageAtMs;
   }
 
   boolean isStalled() {

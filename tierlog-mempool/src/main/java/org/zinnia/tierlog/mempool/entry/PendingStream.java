@@ -1,70 +1,73 @@
 package org.zinnia.tierlog.mempool.entry;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
-import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.budget.Cost;
-import org.zinnia.tierlog.protocol.RecentVolume;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * One stream's bundles that an entry replica has accepted and that are not in the log yet.
+ * One stream's bundles that an entry replica has accepted and that are not in the log yet. They use
+ * one lane at a time, because the sequencer drops a bundle that overtakes its predecessor.
  *
  * <pre>
- * ordered | in a batch | sent to the leader | waiting for the window | after a gap
- *                      ^ batchedSequence    ^ sentSequence           ^ contiguousSequence
+ * ordered | in a batch | sent to the leader | waiting for credit | after a gap
+ *                      ^ batchedSequence    ^ sentSequence       ^ contiguousSequence
  * </pre>
  */
 final class PendingStream {
-  /** The window holds this multiple of what the lane has batched in half a target delay. */
-  private static final int WINDOW_GAIN = 2;
-
-  /** Half of what the transport queues for one peer. */
-  private static final long MAX_WINDOW_COST = 8 << 20;
-
-  private final NavigableMap<Long, VerifiedBundle> bundles = new TreeMap<>();
+  private final StreamId id;
+  private final NavigableMap<Long, HeldBundle> bundles = new TreeMap<>();
   private final Deque<SentBundle> unbatched = new ArrayDeque<>();
-  private final RecentVolume batchedVolume;
+  private final Deque<SentBundle> batched = new ArrayDeque<>();
   private long cost;
   private long unbatchedCost;
+  private long batchedCost;
+  private long orderedSequence;
   private long batchedSequence;
   private long sentSequence;
   private long contiguousSequence;
   private int lane;
-
-  /** Whether a new leader has restarted the timeouts since the lane last took a bundle. */
-  private boolean hasChangedLeader;
-
-  private boolean isProbed;
-  private int failureCount;
-  private int moveCount;
-  private long pausedUntilMs;
   private long assignedMs;
-  private long lastBatchedMs;
+
   private long lastOrderedMs;
-  private long nextLossProbeMs;
-  private long backloggedSinceMs = Long.MAX_VALUE;
+  private boolean hasChangedLeader;
+  private int hedgeCount;
+  private int moveCount;
 
-  /**
-   * When the oldest bundle that is in no batch was first sent to this lane's leader, if any was.
-   */
-  private long unbatchedSinceMs = Long.MAX_VALUE;
+  /** While present, the stream sends nothing, in order to move there without a copy. */
+  private OptionalInt nextLane = OptionalInt.empty();
 
-  private record SentBundle(long endSequence, long cost, long sentMs) {}
+  private record HeldBundle(VerifiedBundle bundle, long acceptedMs) {
+    BundleHeader getHeader() {
+      return bundle.getHeader();
+    }
+
+    long getCost() {
+      return Cost.computeBundleCost(bundle);
+    }
+  }
+
+  /** A bundle, and when it was sent or, once it is in a batch, when that batch arrived. */
+  private record SentBundle(HeldBundle held, long sinceMs, long precedingCost) {}
 
   /** Creates a stream of which the log has everything below {@code nextSequence}. */
-  PendingStream(int lane, long nextSequence, int targetDelayMs, long nowMs) {
-    this.batchedVolume = new RecentVolume(targetDelayMs / WINDOW_GAIN);
+  PendingStream(StreamId id, long nextSequence, long nowMs) {
+    this.id = id;
+    this.orderedSequence = nextSequence;
     this.contiguousSequence = nextSequence;
     this.lastOrderedMs = nowMs;
-    restartOn(lane, nextSequence, nowMs);
+  }
+
+  StreamId getId() {
+    return id;
   }
 
   int getLane() {
@@ -75,21 +78,21 @@ final class PendingStream {
     return cost;
   }
 
-  long computeUnsentCost() {
-    return bundles
-        .subMap(Math.min(sentSequence, contiguousSequence), contiguousSequence)
-        .values()
-        .stream()
-        .mapToLong(Cost::computeBundleCost)
-        .sum();
+  /** Returns the cost that counts against the member's credit in the lane. */
+  long getUnbatchedCost() {
+    return unbatchedCost;
+  }
+
+  long getSentCost() {
+    return unbatchedCost + batchedCost;
   }
 
   boolean isEmpty() {
     return bundles.isEmpty();
   }
 
-  VerifiedBundle getFirstBundle() {
-    return bundles.firstEntry().getValue();
+  BundleHeader getFirstHeader() {
+    return bundles.firstEntry().getValue().getHeader();
   }
 
   boolean followsGap(BundleHeader header) {
@@ -97,25 +100,44 @@ final class PendingStream {
   }
 
   boolean isAuthorized(Epoch epoch) {
-    return bundles.values().stream().allMatch(bundle -> bundle.isAuthorized(epoch));
+    return bundles.values().stream().allMatch(held -> held.bundle().isAuthorized(epoch));
   }
 
-  /** Returns how many lanes have failed the stream since any of it was last ordered. */
-  int getFailureCount() {
-    return failureCount;
+  /** Returns how often the stream was hedged since any of it was last ordered. */
+  int getHedgeCount() {
+    return hedgeCount;
   }
 
-  /** Returns for how long a bundle that was sent has been in no batch. */
+  /** Returns how often the stream has drained in order to move. */
+  int getMoveCount() {
+    return moveCount;
+  }
+
+  /** Returns the oldest bundle that was sent and is in no batch. */
+  @Nullable VerifiedBundle findUnbatchedBundle() {
+    return unbatched.isEmpty() ? null : unbatched.getFirst().held().bundle();
+  }
+
+  /** Returns the oldest bundle that is in a batch. */
+  @Nullable VerifiedBundle findBatchedBundle() {
+    return batched.isEmpty() ? null : batched.getFirst().held().bundle();
+  }
+
+  /** Returns how long ago {@link #findUnbatchedBundle} was sent. */
   long getUnbatchedMs(long nowMs) {
-    return Math.max(0, nowMs - unbatchedSinceMs);
+    return nowMs - unbatched.getFirst().sinceMs();
   }
 
-  /** Returns how long ago a batch last had a bundle of the stream. */
-  long getUnservedMs(long nowMs) {
-    return nowMs - lastBatchedMs;
+  /** Returns the cost of {@link #findUnbatchedBundle}, and of its member's bundles ahead of it. */
+  long getQueuedCost() {
+    return unbatched.getFirst().precedingCost() + unbatched.getFirst().held().getCost();
   }
 
-  /** Returns for how long the stream has had its current lane and leader. */
+  /** Returns for how long {@link #findBatchedBundle} has been in its batch. */
+  long getBatchedMs(long nowMs) {
+    return nowMs - batched.getFirst().sinceMs();
+  }
+
   long getAssignedMs(long nowMs) {
     return nowMs - assignedMs;
   }
@@ -125,191 +147,156 @@ final class PendingStream {
     return nowMs - lastOrderedMs;
   }
 
-  /** Returns for how long the window has held back bundles without a break. */
-  long getBackloggedMs(long nowMs) {
-    return Math.max(0, nowMs - backloggedSinceMs);
+  /**
+   * Returns for how long the oldest bundle has waited for the current lane. One that is older than
+   * the assignment may have had a head start, so its time counts only above {@code usualMs}.
+   */
+  OptionalLong findLaneLatencyMs(long usualMs, long nowMs) {
+    long acceptedMs = bundles.firstEntry().getValue().acceptedMs();
+    long latencyMs = nowMs - Math.max(acceptedMs, assignedMs);
+    return acceptedMs >= assignedMs || latencyMs > usualMs
+        ? OptionalLong.of(latencyMs)
+        : OptionalLong.empty();
+  }
+
+  boolean isDraining() {
+    return nextLane.isPresent();
+  }
+
+  int getNextLane() {
+    return nextLane.orElseThrow();
+  }
+
+  boolean hasSendableBundle() {
+    return sentSequence < contiguousSequence && !isDraining();
+  }
+
+  /** Returns when the bundle that {@link #takeNextBundle} returns was accepted. */
+  long getNextAcceptedMs() {
+    return findBundle(sentSequence).acceptedMs();
   }
 
   /** Adds a bundle, unless one that starts at the same sequence covers it. */
-  void addBundle(VerifiedBundle bundle) {
+  void addBundle(VerifiedBundle bundle, long nowMs) {
     BundleHeader header = bundle.getHeader();
-    VerifiedBundle existing = bundles.get(header.firstSequence());
+    HeldBundle existing = bundles.get(header.firstSequence());
     if (existing == null || existing.getHeader().instructionCount() < header.instructionCount()) {
-      cost += Cost.computeBundleCost(bundle);
-      cost -= existing == null ? 0 : Cost.computeBundleCost(existing);
-      bundles.put(header.firstSequence(), bundle);
+      cost += Cost.computeBundleCost(bundle) - (existing == null ? 0 : existing.getCost());
+      bundles.put(header.firstSequence(), new HeldBundle(bundle, nowMs));
       extendContiguous(header.firstSequence());
     }
   }
 
-  /**
-   * Returns the next bundles to send. What is in no batch yet is limited to what the lane has
-   * recently taken plus {@code allowance}, or one bundle, which is all that a move or a leader
-   * change can waste.
-   */
-  List<VerifiedBundle> takeUnsent(long allowance, long nowMs) {
-    if (sentSequence >= contiguousSequence || nowMs < pausedUntilMs) {
-      return List.of();
-    }
-
-    long window = Math.min(MAX_WINDOW_COST, allowance + WINDOW_GAIN * batchedVolume.getCost());
-    List<VerifiedBundle> unsent = new ArrayList<>();
-    while (sentSequence < contiguousSequence && unbatchedCost <= window) {
-      VerifiedBundle bundle = findBundle(sentSequence);
-      sentSequence = bundle.getHeader().getEndSequence();
-      unbatched.add(new SentBundle(sentSequence, Cost.computeBundleCost(bundle), nowMs));
-      unbatchedCost += unbatched.getLast().cost();
-      unbatchedSinceMs = Math.min(unbatchedSinceMs, nowMs);
-      unsent.add(bundle);
-    }
-
-    backloggedSinceMs =
-        sentSequence < contiguousSequence ? Math.min(backloggedSinceMs, nowMs) : Long.MAX_VALUE;
-    return unsent;
+  VerifiedBundle takeNextBundle(long precedingCost, long nowMs) {
+    HeldBundle held = findBundle(sentSequence);
+    sentSequence = held.getHeader().getEndSequence();
+    unbatched.add(new SentBundle(held, nowMs, precedingCost));
+    unbatchedCost += held.getCost();
+    return held.bundle();
   }
 
-  /** Reports a bundle in a batch of the stream's lane, whose leader admits no gap. */
+  /** Reports a bundle in a batch of the stream's lane. One after a gap will not be ordered. */
   void onBatched(BundleHeader header, long nowMs) {
-    if (header.firstSequence() <= sentSequence) {
-      acknowledge(header.getEndSequence(), nowMs);
+    if (header.firstSequence() <= batchedSequence) {
+      advanceBatched(header.getEndSequence(), nowMs);
     }
-  }
-
-  /** Reports that the log or the lane's batches have everything below {@code sequence}. */
-  void acknowledge(long sequence, long nowMs) {
-    if (sequence <= batchedSequence) {
-      return;
-    }
-
-    batchedSequence = sequence;
-    lastBatchedMs = nowMs;
-    isProbed = false;
-    hasChangedLeader = false;
-    sentSequence = Math.max(sentSequence, sequence);
-    while (!unbatched.isEmpty() && unbatched.getFirst().endSequence() <= sequence) {
-      long batchedCost = unbatched.removeFirst().cost();
-      unbatchedCost -= batchedCost;
-      batchedVolume.addCost(batchedCost, nowMs);
-    }
-    unbatchedSinceMs = unbatched.isEmpty() ? Long.MAX_VALUE : unbatched.getFirst().sentMs();
   }
 
   /** Drops what the log now has. */
   void onOrdered(long nextSequence, long nowMs) {
-    acknowledge(nextSequence, nowMs);
-    for (Iterator<VerifiedBundle> iterator = bundles.headMap(nextSequence).values().iterator();
-        iterator.hasNext(); ) {
-      VerifiedBundle bundle = iterator.next();
-      if (bundle.getHeader().getEndSequence() <= nextSequence) {
-        cost -= Cost.computeBundleCost(bundle);
-        iterator.remove();
-      }
-    }
+    orderedSequence = nextSequence;
+    sentSequence = Math.max(sentSequence, nextSequence);
     if (nextSequence > contiguousSequence) {
       contiguousSequence = nextSequence;
       extendContiguous(0);
     }
+    advanceBatched(nextSequence, nowMs);
+    while (endsBy(batched, nextSequence)) {
+      batchedCost -= batched.removeFirst().held().getCost();
+    }
+    for (var iterator = bundles.headMap(nextSequence).values().iterator(); iterator.hasNext(); ) {
+      HeldBundle held = iterator.next();
+      if (held.getHeader().getEndSequence() <= nextSequence) {
+        cost -= held.getCost();
+        iterator.remove();
+      }
+    }
     lastOrderedMs = nowMs;
-    failureCount = 0;
-    moveCount = 0;
+    hedgeCount = 0;
+    hasChangedLeader = false;
   }
 
-  /**
-   * Sends everything from {@code sequence} on again, from {@code resumeMs}. The timeout keeps
-   * running, so a leader cannot hold a stream by refusing it.
-   */
-  void rewind(long sequence, long resumeMs) {
-    sentSequence = Math.min(sentSequence, sequence);
-    batchedSequence = Math.min(batchedSequence, sequence);
-    pausedUntilMs = resumeMs;
-    isProbed = false;
-
-    while (!unbatched.isEmpty() && unbatched.getLast().endSequence() > sequence) {
-      unbatchedCost -= unbatched.removeLast().cost();
+  /** Counts as batched what the lane already has, which another replica may have sent. */
+  void skipBatchedBundles(long nowMs) {
+    while (sentSequence < Math.min(batchedSequence, contiguousSequence)
+        && findBundle(sentSequence).getHeader().getEndSequence() <= batchedSequence) {
+      takeNextBundle(0, nowMs);
+    }
+    while (endsBy(unbatched, batchedSequence)) {
+      HeldBundle held = unbatched.removeFirst().held();
+      unbatchedCost -= held.getCost();
+      batchedCost += held.getCost();
+      batched.add(new SentBundle(held, nowMs, 0));
     }
   }
 
-  /** Returns the end of what has been sent, once between two acknowledgements. */
-  OptionalLong takeProbeSequence() {
-    boolean wasProbed = isProbed;
-    isProbed = true;
-    return wasProbed ? OptionalLong.empty() : OptionalLong.of(sentSequence);
+  void recordLeaderChange() {
+    hasChangedLeader = true;
   }
 
-  /** Returns the same at most once in {@code intervalMs}, since an outage can lose probes too. */
-  OptionalLong takeRepeatedProbeSequence(long intervalMs, long nowMs) {
-    if (nowMs < nextLossProbeMs) {
-      return OptionalLong.empty();
-    }
-    nextLossProbeMs = nowMs + intervalMs;
-    return OptionalLong.of(sentSequence);
+  /** Returns whether the stream's lane has changed its leader since any of it was last ordered. */
+  boolean hasChangedLeader() {
+    return hasChangedLeader;
   }
 
-  void recordFailure() {
-    failureCount++;
+  void recordHedge() {
+    hedgeCount++;
   }
 
-  void recordMove() {
+  void startDraining(int targetLane) {
+    nextLane = OptionalInt.of(targetLane);
     moveCount++;
   }
 
-  /** Returns how often lateness has moved the stream since any of it was last ordered. */
-  int getMoveCount() {
-    return moveCount;
-  }
-
-  /** Restarts the timeouts with the same leader, and returns what it has been sent in vain. */
-  List<VerifiedBundle> restartTimeouts(long nowMs) {
-    List<SentBundle> sent = List.copyOf(unbatched);
-    unbatched.clear();
-    sent.forEach(
-        bundle -> unbatched.add(new SentBundle(bundle.endSequence(), bundle.cost(), nowMs)));
-    unbatchedSinceMs = sent.isEmpty() ? Long.MAX_VALUE : nowMs;
+  /** Starts again in {@code targetLane}, from the first unordered sequence. */
+  void assignLane(int targetLane, long nowMs) {
+    lane = targetLane;
     assignedMs = nowMs;
-    hasChangedLeader = false;
-    isProbed = false;
-    return sent.stream().map(bundle -> findBundle(bundle.endSequence() - 1)).toList();
-  }
-
-  /** Starts over with the leader of {@code nextLane}, from the first unordered sequence. */
-  void restartOn(int nextLane, long nextSequence, long nowMs) {
-    lane = nextLane;
-    batchedVolume.halveCost();
-    hasChangedLeader = false;
-    sentSequence = nextSequence;
-    batchedSequence = nextSequence;
-    assignedMs = nowMs;
+    nextLane = OptionalInt.empty();
+    sentSequence = orderedSequence;
+    batchedSequence = orderedSequence;
     unbatched.clear();
+    batched.clear();
     unbatchedCost = 0;
-    unbatchedSinceMs = Long.MAX_VALUE;
-    rewind(nextSequence, nowMs);
+    batchedCost = 0;
   }
 
-  /** Starts over with the lane's new leader. Further changes do not restart the timeouts. */
-  void onLeaderChange(long nextSequence, long nowMs) {
-    if (hasChangedLeader) {
-      batchedVolume.halveCost();
-      rewind(nextSequence, nowMs);
-    } else {
-      restartOn(lane, nextSequence, nowMs);
-      hasChangedLeader = true;
+  private void advanceBatched(long sequence, long nowMs) {
+    if (sequence > batchedSequence) {
+      batchedSequence = sequence;
+
+      skipBatchedBundles(nowMs);
     }
   }
 
+  private static boolean endsBy(Deque<SentBundle> sent, long sequence) {
+    return !sent.isEmpty() && sent.getFirst().held().getHeader().getEndSequence() <= sequence;
+  }
+
   private void extendContiguous(long firstSequence) {
-    for (VerifiedBundle bundle : bundles.tailMap(firstSequence).values()) {
-      if (followsGap(bundle.getHeader())) {
+    for (HeldBundle held : bundles.tailMap(firstSequence).values()) {
+      if (followsGap(held.getHeader())) {
         return;
       }
-      contiguousSequence = Math.max(contiguousSequence, bundle.getHeader().getEndSequence());
+      contiguousSequence = Math.max(contiguousSequence, held.getHeader().getEndSequence());
     }
   }
 
   /** Returns a bundle that has {@code sequence}. A client's retries may overlap. */
-  private VerifiedBundle findBundle(long sequence) {
-    for (VerifiedBundle bundle : bundles.headMap(sequence, true).reversed().values()) {
-      if (bundle.getHeader().getEndSequence() > sequence) {
-        return bundle;
+  private HeldBundle findBundle(long sequence) {
+    for (HeldBundle held : bundles.headMap(sequence, true).reversed().values()) {
+      if (held.getHeader().getEndSequence() > sequence) {
+        return held;
       }
     }
     throw new IllegalStateException("no bundle has contiguous sequence " + sequence);

@@ -1,51 +1,46 @@
 package org.zinnia.tierlog.mempool.entry;
 
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
-import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
-import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
-/** Keeps each pending stream on one lane of an epoch, and moves it when that lane fails it. */
+/**
+ * Assigns each pending stream to a lane of one epoch. A stream whose bundle is late is
+ * <em>hedged</em>: its unordered bundles are sent again through another lane. One that is merely
+ * slow <em>drains</em> and then moves, which sends nothing twice.
+ */
 final class StreamRouter {
-  /**
-   * A stream of which nothing is ordered for this many target delays moves, whatever the excuse.
-   */
-  private static final int MAX_UNORDERED_TARGET_DELAYS = 4;
+  /** Without hedge budget, a stream waits this multiple of its timeout. */
+  private static final int UNBUDGETED_TIMEOUT_FACTOR = 4;
 
-  /** A lane's window holds the load of this many target delays. */
-  private static final int OUTAGE_TARGET_DELAYS = 2;
+  /** A hedge that displaces no other bundle uses this many times less of the budget. */
+  private static final int SPARE_CAPACITY_DISCOUNT = 8;
 
-  /**
-   * A stream may always add its lane's window divided by this, which covers a quiet member's
-   * bursts.
-   */
-  private static final int MIN_ALLOWANCE_DIVISOR = 48;
-
-  /** A bundle may wait for its upload, the batch before it, its own batch and the relay. */
-  private static final int TRANSFERS_PER_BUNDLE = 4;
+  /** The time between a stream's moves doubles from a target delay, at most this often. */
+  private static final int MAX_MOVE_DOUBLING_COUNT = 5;
 
   private final StepClock clock;
   private final Outbox outbox;
+  private final RandomGenerator random;
   private final Timing timing;
   private final List<Lane> lanes;
-  private final FlowControl flow;
+  private final LoadMeter load;
   private final LogProgress progress;
   private final StreamCounters counters;
+  private final CreditSender sender;
   private final LaneSelector selector;
-  private final Map<StreamId, PendingStream> streams;
+  private final HedgeTimer timer;
 
   StreamRouter(
       StepClock clock,
@@ -53,292 +48,186 @@ final class StreamRouter {
       RandomGenerator random,
       Epoch epoch,
       List<Lane> lanes,
-      FlowControl flow,
+      LoadMeter load,
       LogProgress progress,
       StreamCounters counters,
-      Map<StreamId, PendingStream> streams) {
+      CreditSender sender) {
     this.clock = clock;
     this.outbox = outbox;
+    this.random = random;
     this.timing = epoch.getTiming();
     this.lanes = lanes;
-    this.flow = flow;
+    this.load = load;
     this.progress = progress;
     this.counters = counters;
-    this.selector = new LaneSelector(clock, random, epoch, lanes, flow, progress, streams);
-    this.streams = streams;
+    this.sender = sender;
+    this.selector = new LaneSelector(clock, random, epoch, lanes, load, progress);
+    this.timer = new HedgeTimer(clock, timing, lanes, load, progress, sender, selector);
   }
 
-  /** Lists the unsuspended lanes that hold bundles, and whose ordered tip does not move. */
+  /** Lists the unsuspended lanes that were given bundles, and whose ordered tip does not move. */
   List<Integer> listStalledLanes() {
     return lanes.stream()
-        .filter(lane -> !lane.isSuspended() && !selector.isHealthy(lane))
-        .filter(lane -> selector.isStalled(lane) || lane.getSilenceMs() > timing.targetDelayMs())
+        .filter(lane -> !lane.isSuspended() && selector.isFailing(lane))
+        .filter(lane -> Math.max(lane.getWaitingMs(), lane.getSilenceMs()) > timing.targetDelayMs())
         .map(Lane::getIndex)
         .toList();
   }
 
-  LogCondition getLogCondition() {
-    if (progress.limitToRunningMs(Long.MAX_VALUE) < timing.targetDelayMs()) {
-      return LogCondition.STALLED;
-    }
-    return flow.isClusterOverloaded() ? LogCondition.OVERLOADED : LogCondition.NORMAL;
+  /** Chooses the lane of a stream that has nothing in flight in this epoch. */
+  void assignStream(PendingStream stream) {
+    assignLane(stream, selector.chooseLane(stream.getId()));
   }
 
-  PendingStream createStream(StreamId id) {
-    return new PendingStream(
-        selector.chooseLane(id).getIndex(),
-        counters.getNextSequence(id),
-        timing.targetDelayMs(),
-        clock.getNowMs());
-  }
-
-  /** Takes over a stream from the previous epoch, whose unordered batches are gone. */
-  void adoptStream(StreamId id, PendingStream stream) {
-    moveStream(id, stream, selector.chooseLane(id));
-  }
-
-  /** Sends the stream to the lane's current leader, from its first unordered bundle. */
-  private void moveStream(StreamId id, PendingStream stream, Lane lane) {
-    stream.restartOn(lane.getIndex(), counters.getNextSequence(id), clock.getNowMs());
-    sendUnsent(stream);
-  }
-
-  /** Sends a lane's new leader what the lane has not committed. */
-  void onLeaderChange(StreamId id, PendingStream stream, Lane lane) {
-    long committedSequence =
-        lane.getChain().findEndSequence(id, lane.getStatus().committed(), counters);
-    stream.onLeaderChange(
-        Math.max(committedSequence, counters.getNextSequence(id)), clock.getNowMs());
-    sendUnsent(stream);
+  /** Has the stream send again what its lane's batches lack. */
+  void restartStream(PendingStream stream) {
+    assignLane(stream, lanes.get(stream.getLane()));
   }
 
   /**
-   * Sends what the stream's window allows. A burst, or the backlog of a short fault, may use half
-   * of the lane's free window. That of an outage or an overload may not, because every stream has
-   * one.
+   * Sends the lane's {@code streams} to its new leader. That restarts their timeouts, so one that
+   * an earlier restart has not helped leaves the lane.
    */
-  void sendUnsent(PendingStream stream) {
-    Lane lane = lanes.get(stream.getLane());
-    if (lane.isDraining()) {
-      return;
-    }
-    boolean hasLongBacklog =
-        Math.max(stream.getUnorderedMs(clock.getNowMs()), stream.getBackloggedMs(clock.getNowMs()))
-            > getOutageMs();
-    long laneWindow =
-        hasLongBacklog ? flow.getMeasuredWindow(lane.getIndex()) : flow.getWindow(lane.getIndex());
-    long freeCost =
-        (flow.isLaneOverloaded(lane.getIndex()) || hasLongBacklog)
-            ? 0
-            : laneWindow - lane.getBacklogCost();
-    long allowance = Math.max(freeCost / 2, laneWindow / MIN_ALLOWANCE_DIVISOR);
-    for (VerifiedBundle bundle : stream.takeUnsent(allowance, clock.getNowMs())) {
-      sendBundle(List.of(lane.getLeader()), lane, Route.ENTRY, bundle);
-      sendToForwarder(lane, bundle);
+  void onLeaderChange(Lane lane, List<PendingStream> streams) {
+    selector.resetLane(lane);
+    selector.rankLanes();
+    for (PendingStream stream : streams) {
+      assignLane(stream, stream.hasChangedLeader() ? selector.chooseOtherLane(lane) : lane);
+      stream.recordLeaderChange();
     }
   }
 
-  private void sendToForwarder(Lane lane, VerifiedBundle bundle) {
-    int forwarder = selector.getForwarder(lane);
-    if (forwarder != lane.getLeader()) {
-      sendCopies(List.of(forwarder), lane, Route.ENTRY, bundle);
-    }
-  }
-
-  private long getOutageMs() {
-    return (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs();
-  }
-
-  void onRefusal(int sender, PeerMessage.BundleRefusal refusal, PendingStream stream) {
-    Lane lane = lanes.get(refusal.engine().lane());
-    if (stream.getLane() != lane.getIndex() || sender != lane.getLeader()) {
-      return;
-    }
-
+  /** Reports that {@code laneIndex} has ordered a bundle of the stream. */
+  void onOrdered(PendingStream stream, int laneIndex) {
     long nowMs = clock.getNowMs();
-    if (refusal.isDuplicate()) {
-      // The batch may have arrived before the bundle did. The leader's word alone counts for
-      // nothing.
-      long heldSequence =
-          lane.getChain().findEndSequence(refusal.stream(), lane.getChain().getNewest(), counters);
-      stream.acknowledge(Math.min(refusal.sequence(), heldSequence), nowMs);
-    } else {
-      long sequence = Math.max(refusal.sequence(), counters.getNextSequence(refusal.stream()));
-      stream.rewind(sequence, nowMs + timing.roundTripMs() / 2);
+    long previousCost = stream.getCost();
+    boolean isHedgeUnserved = stream.getHedgeCount() > 0 && stream.findBatchedBundle() == null;
+    if (laneIndex == stream.getLane()) {
+      stream
+          .findLaneLatencyMs(selector.getUsualLatencyMs(), nowMs)
+          .ifPresent(latencyMs -> selector.recordLatency(laneIndex, latencyMs));
+    }
+    stream.onOrdered(counters.getNextSequence(stream.getId()), nowMs);
+    selector.depositHedgeBudget(computeCreditShare(stream, previousCost - stream.getCost()));
+
+    Lane winner = lanes.get(laneIndex);
+    if (isHedgeUnserved && laneIndex != stream.getLane() && !winner.isSuspended()) {
+      assignLane(stream, winner);
     }
   }
 
-  /** Continues a stream that {@code laneIndex} has ordered. After probes, that lane wins it. */
-  void onOrdered(StreamId id, PendingStream stream, int laneIndex, boolean wasProbing) {
-    Lane lane = lanes.get(laneIndex);
-    if (wasProbing && stream.getLane() != laneIndex && selector.isHealthy(lane)) {
-      moveStream(id, stream, lane);
-    } else {
-      sendUnsent(stream);
+  /** Hedges or moves the streams that are due, and returns the number of hedges. */
+  int checkStreams(List<PendingStream> streams) {
+    selector.rankLanes();
+    timer.sampleLanes();
+    int hedgeCount = 0;
+    for (PendingStream stream : streams) {
+      Lane lane = lanes.get(stream.getLane());
+      if (lane.isSuspended()) {
+        assignStream(stream);
+      } else if (stream.isDraining() && stream.getSentCost() == 0) {
+        assignLane(stream, lanes.get(stream.getNextLane()));
+      } else if (tryHedge(stream, lane)) {
+        hedgeCount++;
+      } else if (!stream.isDraining() && isMoveDue(stream)) {
+        selector
+            .findBetterLane(
+                stream.getId(),
+                lane,
+                stream.hasSendableBundle() && sender.isThrottled(lane, stream.getId().member()),
+                other -> !sender.isThrottled(other, stream.getId().member()))
+            .ifPresent(better -> stream.startDraining(better.getIndex()));
+      }
     }
+    return hedgeCount;
   }
 
-  void checkTimeouts() {
-    selector.sampleActivity();
-    streams.forEach(this::checkStream);
-  }
-
-  /** Moves the stream if its lane has failed it, or if another would serve it much sooner. */
-  private void checkStream(StreamId id, PendingStream stream) {
-    if (stream.followsGap(stream.getFirstBundle().getHeader())) {
-      return;
-    }
-
-    Lane lane = lanes.get(stream.getLane());
-    long nowMs = clock.getNowMs();
-    long assignedMs = progress.limitToRunningMs(stream.getAssignedMs(nowMs));
-    long unbatchedMs =
-        selector.limitToBatchingMs(
-            Math.min(stream.getAssignedMs(nowMs), stream.getUnbatchedMs(nowMs)));
-    long unorderedMs = Math.min(assignedMs, stream.getUnorderedMs(nowMs));
-    // Behind queued pushes, a batch that has the bundle arrives late too.
-    boolean isOverloaded = flow.isLaneOverloaded(lane.getIndex()) || flow.hasUploadQueue();
-    boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
-    long extendedTimeoutMs = 2L * flow.getBatchingTimeoutMs();
-    boolean isStarved = Math.min(unbatchedMs, stream.getUnservedMs(nowMs)) > extendedTimeoutMs;
-
-    if (!lane.isSuspended()
-        && (stream.getAssignedMs(nowMs) < getBackoffMs(stream)
-            || (stream.getFirstBundle().getByteCount() > Limits.MAX_UNCHUNKED_BUNDLE_BYTES
-                && lane.isBodyArriving()))) {
-      continueStream(id, stream, lane, assignedMs, unbatchedMs);
-    } else if (unorderedMs > (long) MAX_UNORDERED_TARGET_DELAYS * flow.getTargetDelayMs()
-        || (isLate
-            && !isOverloaded
-            // If no lane does better, the cause is more likely this replica or the network.
-            && (unbatchedMs > extendedTimeoutMs || selector.hasBetterLane(lane)))) {
-      onFailure(id, stream, lane);
-    } else if (lane.isSuspended() || isWorthLeaving(id, stream, lane, isLate, isStarved)) {
-      moveLateStream(id, stream, selector.chooseOtherLane(id, lane));
-    } else if (isLate && selector.isCrowdingSibling(id, lane) && tryChargeMove(stream, lane)) {
-      moveStream(id, stream, selector.getHomeLane(id));
-    } else {
-      continueStream(id, stream, lane, assignedMs, unbatchedMs);
-    }
-  }
-
-  /**
-   * Returns for how long a stream that has moved in vain stays with its leader. Each move queues
-   * another copy on a link that may be the cause, so that time doubles while the size explains it.
-   */
-  private long getBackoffMs(PendingStream stream) {
-    int byteCount = stream.getFirstBundle().getByteCount();
-    long doubledMs =
-        (long) Math.scalb((double) timing.batchingTimeoutMs(), stream.getMoveCount() - 1);
-    return Math.min(
-        doubledMs + TRANSFERS_PER_BUNDLE * flow.getTransferTimeoutExtensionMs(),
-        Timing.computeMaxTransferMs(byteCount));
-  }
-
-  /** The same leader may hold the bundles or be about to get them, so it is asked first. */
-  private void moveLateStream(StreamId id, PendingStream stream, Lane lane) {
-    stream.recordMove();
-    if (lane.getIndex() != stream.getLane()) {
-      moveStream(id, stream, lane);
-      return;
-    }
-    // The oldest bundle takes the other paths by its escalation.
-    stream.restartTimeouts(clock.getNowMs()).stream()
-        .skip(1)
-        .forEach(bundle -> sendToForwarder(lane, bundle));
-    sendProbe(id, stream.takeProbeSequence(), lane);
-  }
-
-  private void continueStream(
-      StreamId id, PendingStream stream, Lane lane, long assignedMs, long unbatchedMs) {
-    long nowMs = clock.getNowMs();
-    boolean isLate = unbatchedMs > flow.getBatchingTimeoutMs();
-    sendUnsent(stream);
-    // Losses come with leader changes and stalls, so a stream that has had neither waits longer.
-    long settledMs = 2L * flow.getTargetDelayMs();
-    if (isLate && (assignedMs < settledMs || unbatchedMs > settledMs)) {
-      sendProbe(id, stream.takeProbeSequence(), lane);
-    } else if (!isLate
-        && !progress.isStalled()
-        && Math.min(stream.getUnbatchedMs(nowMs), stream.getUnservedMs(nowMs)) > getOutageMs()) {
-      // An outage has just ended. If it has lost a bundle, the lane is not to blame.
-      sendProbe(id, stream.takeRepeatedProbeSequence(timing.requestTimeoutMs(), nowMs), lane);
-    }
-  }
-
-  /** A lost bundle looks like one that waits in the leader's queue. */
-  private void sendProbe(StreamId id, OptionalLong sentSequence, Lane lane) {
-    EngineId engine = lane.getCommittee().getEngine();
-    sentSequence.ifPresent(
-        sequence ->
-            outbox.send(lane.getLeader(), new PeerMessage.StreamProbe(engine, id, sequence)));
-  }
-
-  /**
-   * When the whole cluster has a queue, a move only adds copies to it. Lying leaders can claim that
-   * too, but a fair queue starves no stream.
-   */
-  private boolean isWorthLeaving(
-      StreamId id, PendingStream stream, Lane lane, boolean isLate, boolean isStarved) {
-    if (selector.isSlowBesideIdleLane(lane) && tryChargeMove(stream, lane)) {
-      return true;
-    }
-    if (!isStarved && flow.isLaneOverloaded(lane.getIndex()) && flow.isClusterOverloaded()) {
+  private boolean tryHedge(PendingStream stream, Lane lane) {
+    double batchLateness = timer.computeBatchLateness(stream);
+    double lateness = Math.max(batchLateness, timer.computeOrderLateness(stream));
+    if (lateness <= 1) {
       return false;
     }
-    if (selector.isStalled(lane)) {
-      return selector.hasRoom(selector.chooseOtherLane(id, lane));
+    Lane nextLane = selector.chooseOtherLane(lane);
+    // A batch is better left where it is than sent to a lane that has failed.
+    boolean isUseful =
+        batchLateness > 1 || (!nextLane.equals(lane) && !selector.isFailing(nextLane));
+    if (!isUseful || (lateness <= UNBUDGETED_TIMEOUT_FACTOR && !tryChargeHedge(stream, nextLane))) {
+      return false;
     }
-    boolean hasAlternative =
-        isStarved
-            ? selector.hasRoom(selector.chooseOtherLane(id, lane))
-            : isLate && selector.hasBetterLane(lane);
-    return hasAlternative && tryChargeMove(stream, lane);
-  }
 
-  private boolean tryChargeMove(PendingStream stream, Lane lane) {
-    return flow.tryChargeRepair(Math.min(stream.getCost(), flow.getWindow(lane.getIndex())));
-  }
-
-  /**
-   * Hands the oldest bundle to the lane's members, who replace a leader that leaves it out. From
-   * the second failure on, it also goes to every healthy lane as a probe, which finds an honest
-   * committee in one step.
-   */
-  private void onFailure(StreamId id, PendingStream stream, Lane lane) {
-    VerifiedBundle oldest = stream.getFirstBundle();
-    selector.suspectLeader(lane);
-    stream.recordFailure();
-    moveLateStream(id, stream, selector.chooseOtherLane(id, lane));
-
-    // A stalled lane usually replaces its leader by itself, but a liar can hide the stall from some
-    // members.
-    boolean isRepeated = stream.getFailureCount() > 1;
-    if ((isRepeated || !selector.isStalled(lane)) && isEscalationDue(stream, lane)) {
-      sendCopies(lane.getCommittee().getMembers(), lane, Route.ESCALATED, oldest);
+    if (batchLateness > 1) {
+      onBundleOmitted(stream, lane, nextLane);
+    } else {
+      selector.suspendLane(lane);
     }
-    if (isRepeated) {
-      lanes.stream()
-          .filter(other -> other.getIndex() != stream.getLane() && selector.isHealthy(other))
-          .forEach(other -> sendCopies(List.of(other.getLeader()), other, Route.ENTRY, oldest));
+    stream.recordHedge();
+    assignLane(stream, nextLane);
+    return true;
+  }
+
+  private boolean tryChargeHedge(PendingStream stream, Lane nextLane) {
+    double creditShare = computeCreditShare(stream, stream.getSentCost());
+    return selector.tryWithdrawHedgeBudget(
+        hasSpareCapacity(stream, nextLane) ? creditShare / SPARE_CAPACITY_DISCOUNT : creditShare);
+  }
+
+  /** The next lane's leader may censor too, so the bundle also takes the other ways that it has. */
+  private void onBundleOmitted(PendingStream stream, Lane lane, Lane nextLane) {
+    VerifiedBundle bundle = Objects.requireNonNull(stream.findUnbatchedBundle());
+    ValidatorSet committee = lane.getCommittee();
+    selector.recordFailure(lane);
+    if (timer.isEscalationDue(stream, bundle)) {
+      outbox.forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
+    }
+    if (!hasSpareCapacity(stream, lane)
+        || progress.isStalled()
+        || HedgeTimer.isLarge(bundle.getByteCount())) {
+      return;
+    }
+
+    if (selector.isFailing(nextLane)) {
+      List<Integer> validators =
+          committee.getMembers().stream()
+              .filter(member -> member != lane.getLeader() && member != outbox.getSelf())
+              .toList();
+      long sentMs = clock.getNowMs() - stream.getUnbatchedMs(clock.getNowMs());
+      sender.switchPath(lane, validators.get(random.nextInt(validators.size())), sentMs);
+    } else if (stream.getHedgeCount() > 0) {
+      for (Lane other : lanes) {
+        if (!other.equals(nextLane) && !selector.isFailing(other)) {
+          outbox.forwardBundle(
+              List.of(other.getLeader()), other.getCommittee().getEngine(), Route.ENTRY, bundle);
+        }
+      }
     }
   }
 
-  /** A bundle is not overdue before the lane could have carried a copy for each of its members. */
-  private boolean isEscalationDue(PendingStream stream, Lane lane) {
-    long byteCount = (long) lane.getCommittee().getSize() * stream.getFirstBundle().getByteCount();
-    return flow.getTransferTimeoutExtensionMs() == 0
-        && byteCount * flow.getTargetDelayMs()
-            <= stream.getUnorderedMs(clock.getNowMs()) * flow.getWindow(lane.getIndex());
+  private boolean hasSpareCapacity(PendingStream stream, Lane lane) {
+    return !load.isCongested() && !sender.isThrottled(lane, stream.getId().member());
   }
 
-  private void sendCopies(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
-    if (flow.tryChargeRepair((long) members.size() * bundle.getByteCount())) {
-      sendBundle(members, lane, route, bundle);
+  /** Moves are spread at random over a target delay, so that each sees the effect of the last. */
+  private boolean isMoveDue(PendingStream stream) {
+    long minStayMs =
+        (long) timing.targetDelayMs() << Math.min(stream.getMoveCount(), MAX_MOVE_DOUBLING_COUNT);
+    return progress.limitToRunningMs(stream.getAssignedMs(clock.getNowMs())) > minStayMs
+        && random.nextInt(timing.targetDelayMs()) < timing.laneIntervalMs();
+  }
+
+  private double computeCreditShare(PendingStream stream, long cost) {
+    return (double) cost / sender.computeTotalCredit(stream.getId().member());
+  }
+
+  private void assignLane(PendingStream stream, Lane lane) {
+    stream.assignLane(lane.getIndex(), clock.getNowMs());
+    for (HeldBatch batch : LaneCursor.listLiveBatches(lane)) {
+      for (HeldBatch.Slot slot : batch.bundles()) {
+        if (slot.header().stream().equals(stream.getId())
+            && counters.matchesGeneration(slot.header())) {
+          stream.onBatched(slot.header(), clock.getNowMs());
+        }
+      }
     }
-  }
-
-  private void sendBundle(List<Integer> members, Lane lane, Route route, VerifiedBundle bundle) {
-    outbox.forwardBundle(members, lane.getCommittee().getEngine(), route, bundle);
   }
 }

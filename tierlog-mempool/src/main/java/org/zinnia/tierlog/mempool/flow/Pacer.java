@@ -1,156 +1,164 @@
 package org.zinnia.tierlog.mempool.flow;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
- * The size of a lane leader's batches in one view. Besides the lane's window, it keeps a shorter
- * one over the batches that await their votes, since a leader that outran its own uplink would lose
- * its view. That window starts from the measured rate, and grows with each timely certificate.
+ * The size of a lane leader's batches in one view. The vote window bounds the queues between the
+ * leader and its validators, so that a round stays inside the view timer. The order window bounds
+ * those of the relays and of all other replicas.
+ *
+ * <p>A fault delays batches just as a queue does. So a leader without a lasting backlog has a
+ * <em>reserve</em>: its windows hold the lane's present load for several times their horizons.
  */
 public final class Pacer {
+  // A view starts at these multiples of the lane's load, which drain its predecessor's backlog.
+  private static final double INITIAL_VOTE_LOAD_FACTOR = 1.5;
+  private static final double INITIAL_ORDER_LOAD_FACTOR = 2;
+
+  // The order rate that is assumed for the first load of a log, and for how long.
+  private static final double EMPTY_LOG_ORDER_COST_PER_MS = 1000;
+  private static final int EMPTY_LOG_TARGET_DELAYS = 3;
+
+  /** The least order window, as a multiple of the least vote window. */
+  private static final int MIN_ORDER_VOTE_WINDOWS = 2;
+
+  // With a full reserve, each window assumes this multiple of the lane's load.
+  private static final double VOTE_RESERVE_FACTOR = 2;
+  private static final double ORDER_RESERVE_FACTOR = 3;
+
+  // A backlog uses up the reserve in this many target delays, and its absence restores it.
+  private static final int RESERVE_DRAIN_TARGET_DELAYS = 6;
+  private static final int RESERVE_REFILL_TARGET_DELAYS = 12;
 
   /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
-  private static final double PACING_GAIN = 1.75;
+  private static final double PACING_GAIN = 1.5;
 
-  /**
-   * A batch makes up for at most this many intervals. Each hop stores a whole batch before it
-   * forwards it, so large ones delay their own votes.
-   */
+  /** Each hop stores a batch before it forwards it, so a large one would delay its own votes. */
   private static final double MAX_BATCH_INTERVALS = 1.5;
 
-  /**
-   * Each batch costs a round of messages, so a busy leader waits for this part of its vote window.
-   */
+  /** The order rate rises only once in an order delay, so pace and credit run ahead of it. */
+  private static final double ORDER_GROWTH_FACTOR = 2.0;
+
+  /** Each batch costs a round of messages, so a leader waits for this part of its vote window. */
   private static final int MIN_ROOM_DIVISOR = 4;
 
-  /** The vote window covers this multiple of the view's shortest wait for a certificate. */
-  private static final int VOTE_ROUND_TRIPS = 3;
-
-  private static final double MAX_VOTE_DELAY_FACTOR = 1.5;
-
-  /** The longer vote window lasts this many target delays, while a new view drains its backlog. */
-  private static final int DRAIN_TARGET_DELAYS = 3;
-
-  /** Relays are assumed to carry the vote rate divided by this, whatever they report. */
-  private static final int MAX_RELAY_SLOWDOWN = 3;
-
-  private final FlowControl flow;
-  private final long drainEndMs;
+  private final LoadMeter load;
   private final int lane;
-  private final int laneIntervalMs;
-  private final int roundTripMs;
+  private final Timing timing;
   private final long minVoteWindow;
-  private final DeliveryRate voteRate;
-  private final CongestionLimit congestion;
+  private final long maxOrderWindow;
+  private final DeliveryWindow votes;
+  private final DeliveryWindow order;
+  private double reserveShare = 1;
+  private double loadBeforeBacklog;
+  private boolean isBacklogged;
+  private boolean isLogEmpty;
+  private long firstProposalMs = Long.MAX_VALUE;
+  private long lastProposalMs;
+  private long backlogUpdatedMs;
+  private long throttlingEndMs = Long.MIN_VALUE;
 
-  /** The batches that have no certificate, by height. */
-  private final NavigableMap<Long, ProposedBatch> uncertified = new TreeMap<>();
-
-  private long uncertifiedCost;
-  private long minVoteMs = Long.MAX_VALUE;
-  private long lastBatchMs;
-  private long pausedUntilMs;
-
-  /** Until a certificate is late, the vote rate is only a lower bound and does not set the pace. */
-  private boolean hasLateVotes;
-
-  /** Until then, a certificate has recently taken over two round trips. */
-  private long lateVotesExpiryMs = Long.MIN_VALUE;
-
-  /** When a batch was last certified, or proposed after all earlier ones had been. */
-  private long awaitedSinceMs;
-
-  private record ProposedBatch(long cost, long timeMs) {}
-
-  public Pacer(FlowControl flow, int lane, int committeeSize, Timing timing, long nowMs) {
-    this.flow = flow;
-    this.drainEndMs = nowMs + (long) DRAIN_TARGET_DELAYS * timing.targetDelayMs();
+  public Pacer(LoadMeter load, int lane, int committeeSize, Parameters parameters) {
+    double peakLoad = load.getPeakLaneLoad(lane);
+    this.isLogEmpty = load.getLaneLoad(lane) == 0;
+    this.load = load;
     this.lane = lane;
-    this.roundTripMs = timing.roundTripMs();
+    this.loadBeforeBacklog = peakLoad;
+    this.timing = Timing.derive(parameters);
     this.minVoteWindow = Cost.computeRoundCost(committeeSize);
-    this.laneIntervalMs = timing.laneIntervalMs();
-    this.voteRate = new DeliveryRate(flow.getMeasuredRate(lane), /* headroom= */ 1, nowMs);
-    this.congestion = new CongestionLimit(timing.roundTripMs());
-    this.lastBatchMs = nowMs - laneIntervalMs;
+    this.maxOrderWindow = parameters.laneWindowBytes();
+    this.votes =
+        new DeliveryWindow(
+            timing.voteWindowMs(),
+            timing.voteWindowMs() * 5 / 4,
+            timing.laneIntervalMs(),
+            Math.max(LoadMeter.MIN_COST_PER_MS, INITIAL_VOTE_LOAD_FACTOR * peakLoad));
+    this.order =
+        new DeliveryWindow(
+            timing.orderWindowMs(),
+            timing.targetDelayMs() * 4 / 3,
+            timing.orderWindowMs() / 4,
+            Math.max(LoadMeter.MIN_COST_PER_MS, INITIAL_ORDER_LOAD_FACTOR * peakLoad));
+    if (isLogEmpty) {
+      order.startMeasuring();
+    }
   }
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    long voteWindow = Math.max(minVoteWindow, (long) (voteRate.getCostPerMs() * getVoteDelayMs()));
-    long room =
-        Math.min(flow.getMaxUnorderedCost(lane) - unorderedCost, voteWindow - uncertifiedCost);
-    double costPerMs =
-        hasLateVotes ? Math.min(flow.getRate(lane), voteRate.getCostPerMs()) : flow.getRate(lane);
-    long pacedMs = Math.min(nowMs - lastBatchMs, (long) (MAX_BATCH_INTERVALS * laneIntervalMs));
-
+    double reserveRate = reserveShare * Math.min(loadBeforeBacklog, load.getPeakLaneLoad(lane));
+    long voteWindow = Math.max(minVoteWindow, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
+    double minOrderRate = Math.max(ORDER_RESERVE_FACTOR * reserveRate, getAssumedOrderRate());
+    long orderWindow =
+        Math.min(
+            maxOrderWindow,
+            Math.max(MIN_ORDER_VOTE_WINDOWS * minVoteWindow, order.getWindow(minOrderRate)));
+    long voteRoom = voteWindow - votes.getInFlightCost();
+    long room = Math.min(voteRoom, orderWindow - unorderedCost);
+    if (voteRoom < voteWindow / MIN_ROOM_DIVISOR || votes.isDraining() || order.isDraining()) {
+      return 0;
+    }
+    double pacedMs =
+        Math.clamp(
+            (double) (nowMs - lastProposalMs),
+            timing.laneIntervalMs(),
+            MAX_BATCH_INTERVALS * timing.laneIntervalMs());
     long pacedCost =
         (long)
-            Math.min(
-                Math.max((double) minVoteWindow, PACING_GAIN * costPerMs * pacedMs),
-                congestion.getCostPerMs() * pacedMs);
-    boolean isTooSmall =
-        !uncertified.isEmpty() && voteWindow - uncertifiedCost < voteWindow / MIN_ROOM_DIVISOR;
-    return (isTooSmall || nowMs < pausedUntilMs) ? 0 : Math.min(room, pacedCost);
+            (PACING_GAIN * pacedMs * Math.max(getCostPerMs(), VOTE_RESERVE_FACTOR * reserveRate));
+    return Math.min(Math.max(minVoteWindow, pacedCost), room);
   }
 
-  /** Reports a batch, and for how long pushes now wait in the queues of the lane's relays. */
-  public void onProposed(long height, long cost, int queueDelayMs, long nowMs) {
-    // Liars can feign the relays' queues, so only late votes confirm that the links are slow.
-    if (nowMs < lateVotesExpiryMs) {
-      flow.onRelayQueueDelay(queueDelayMs);
-    }
-    congestion.onProposed(
-        cost,
-        nowMs - lastBatchMs,
-        queueDelayMs,
-        Math.max(flow.getMinPace(lane), voteRate.getCostPerMs() / MAX_RELAY_SLOWDOWN));
-    // A batch has at least one bundle, which can exceed the pace of congested relays.
-    long relayMs = (long) (cost / congestion.getCostPerMs());
-    pausedUntilMs = relayMs > 2L * laneIntervalMs ? nowMs + Math.min(relayMs, roundTripMs) : nowMs;
-    if (uncertified.isEmpty()) {
-      awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(0, 0, getVoteDelayMs(), false, nowMs);
-    }
-    voteRate.onSent(height, true, true);
-    uncertified.put(height, new ProposedBatch(cost, nowMs));
-    uncertifiedCost += cost;
-    lastBatchMs = nowMs;
+  /** Returns the credit that the leader may grant in all: what it delivers in an order window. */
+  public long getCreditPool() {
+    return Math.min(maxOrderWindow, (long) (getCostPerMs() * timing.orderWindowMs()));
+  }
+
+  /** Returns whether the leader has had a backlog within the last target delay. */
+  public boolean isThrottling(long nowMs) {
+    return isBacklogged || nowMs < throttlingEndMs;
+  }
+
+  /** Reports whether the last batch limit has left bundles in the queue. */
+  public void setBacklogged(boolean hasBacklog, long nowMs) {
+    double targetDelays = (double) (nowMs - backlogUpdatedMs) / timing.targetDelayMs();
+    double change =
+        targetDelays / (isBacklogged ? -RESERVE_DRAIN_TARGET_DELAYS : RESERVE_REFILL_TARGET_DELAYS);
+    reserveShare = Math.clamp(reserveShare + change, 0, 1);
+    loadBeforeBacklog = reserveShare < 1 ? loadBeforeBacklog : load.getLaneLoad(lane);
+    isBacklogged = hasBacklog;
+    throttlingEndMs = hasBacklog ? nowMs + timing.targetDelayMs() : throttlingEndMs;
+    backlogUpdatedMs = nowMs;
+  }
+
+  /** Reports a batch. Its validators already have {@code chunkedBytes} of its {@code cost}. */
+  public void onProposed(long height, long cost, int chunkedBytes, long nowMs) {
+    votes.onSent(height, cost - chunkedBytes, nowMs);
+    order.onSent(height, cost, nowMs);
+    lastProposalMs = nowMs;
+    firstProposalMs = Math.min(firstProposalMs, nowMs);
+    isLogEmpty &= nowMs - firstProposalMs < (long) EMPTY_LOG_TARGET_DELAYS * timing.targetDelayMs();
   }
 
   public void onCertified(long height, long nowMs) {
-    long certifiedCost = 0;
-    while (!uncertified.isEmpty() && uncertified.firstKey() <= height) {
-      ProposedBatch batch = uncertified.pollFirstEntry().getValue();
-      certifiedCost += batch.cost();
-      minVoteMs = Math.min(minVoteMs, nowMs - batch.timeMs());
-      if (nowMs - batch.timeMs() > 2L * roundTripMs) {
-        lateVotesExpiryMs = nowMs + (long) DRAIN_TARGET_DELAYS * flow.getTargetDelayMs();
-      }
-      hasLateVotes |= nowMs - batch.timeMs() > getVoteDelayMs();
-    }
-    if (certifiedCost > 0) {
-      uncertifiedCost -= certifiedCost;
-      awaitedSinceMs = nowMs;
-      voteRate.onAcknowledged(height, certifiedCost, getVoteDelayMs(), false, nowMs);
-    }
+    double minRate = load.getMeanLaneRate() / 2;
+    votes.onDelivered(height, minRate, isThrottling(nowMs), nowMs);
   }
 
-  /**
-   * A quorum that needs the most distant members gets a longer window, or it could not drain a
-   * backlog. If even the fastest votes were late, the cause is a queue and not distance.
-   */
-  private int getVoteDelayMs() {
-    int baseMs = flow.getVoteDelayMs();
-    return (minVoteMs >= baseMs || lastBatchMs > drainEndMs)
-        ? baseMs
-        : Math.clamp(VOTE_ROUND_TRIPS * minVoteMs, baseMs, (int) (MAX_VOTE_DELAY_FACTOR * baseMs));
+  /** No lane is held below the mean, or those with short delays would displace the others. */
+  public void onOrdered(long height, long nowMs) {
+    order.onDelivered(height, load.getMeanLaneRate(), isThrottling(nowMs), nowMs);
   }
 
-  /** Returns for how long batches have awaited their votes without any being certified. */
-  public long getVoteWaitMs(long nowMs) {
-    return uncertified.isEmpty() ? 0 : nowMs - awaitedSinceMs;
+  private double getAssumedOrderRate() {
+    return isLogEmpty ? EMPTY_LOG_ORDER_COST_PER_MS : 0;
+  }
+
+  private double getCostPerMs() {
+    return Math.min(
+        votes.getCostPerMs(),
+        ORDER_GROWTH_FACTOR * Math.max(order.getCostPerMs(), getAssumedOrderRate()));
   }
 }

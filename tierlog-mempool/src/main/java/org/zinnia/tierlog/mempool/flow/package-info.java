@@ -1,2 +1,2 @@
-/** Flow control: the lanes' windows, the load signal, and the budget for redundant traffic. */
+/** The measured load, and the windows that pace a lane's leader. */
 package org.zinnia.tierlog.mempool.flow;

@@ -6,162 +6,150 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.PriorityQueue;
-import java.util.SequencedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.dissemination.lane.HeldBatch;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
-import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * A lane leader's waiting bundles. Members share its capacity equally and are served by start-time
- * fair queueing: one within its share goes first, and one that floods the lane delays only itself.
- * A member with nothing queued is always admitted.
+ * A lane leader's waiting bundles, served by self-clocked weighted fair queueing. Each member is a
+ * flow with its {@link LoadMeter#getQueueWeight}, so one that floods the lane delays only itself.
+ * Each validator's demand is a flow too, which lets a correct leader meet every {@link
+ * InclusionDeadline}.
  */
 final class BundleQueue {
+  /** The share of a busy lane that the demands of all validators together can take. */
+  static final double DEMAND_SHARE = 0.5;
 
-  private static final Comparator<BundleHeader> SEQUENCE_ORDER =
-      Comparator.comparingLong(BundleHeader::firstSequence)
-          .thenComparingInt(BundleHeader::instructionCount)
-          .thenComparing(BundleHeader::root)
-          .thenComparingLong(BundleHeader::writerId);
+  private final BatchedSequences sequences;
+  private final LoadMeter load;
+  private final int committeeSize;
+  private final Map<FlowId, ScheduledFlow> flows = new LinkedHashMap<>();
 
-  /** A member keeps this much of its unused share, so that its random bursts do not wait. */
-  private static final long BURST_COST = 128 << 10;
+  private final Map<Integer, Long> unorderedCostsByMember = new HashMap<>();
 
-  /** The members that have bundles queued. */
-  private final Map<Integer, MemberQueue> queues = new LinkedHashMap<>();
+  /** The finish tag of the last bundle that was served, in cost per weight. */
+  private double virtualTime;
 
-  /** For each member, the virtual time at which its last served bundle ends. */
-  private final Map<Integer, Long> finishTags = new HashMap<>();
+  private record FlowId(int member, boolean isDemand) {}
 
-  /** The virtual time, in cost served per backlogged member, at which the last bundle started. */
-  private long virtualTime;
+  private static final class ScheduledFlow {
+    final FlowId id;
+    final BundleFlow bundles;
+    double startTag;
 
-  private long totalCost;
-
-  private record Turn(int member, MemberQueue queue, long startTag) {}
-
-  private static final class MemberQueue {
-    /** Streams take turns. Each is served by sequence, in whatever order its bundles arrived. */
-    final SequencedMap<StreamId, NavigableMap<BundleHeader, VerifiedBundle>> streams =
-        new LinkedHashMap<>();
-
-    final Map<StreamId, Long> costByStream = new HashMap<>();
-    long cost;
-
-    /**
-     * Returns whether the member stays within {@code share}. It may take twice that for a stream
-     * within an equal part of it, so that one stream's backlog cannot keep the others out.
-     */
-    boolean hasRoom(StreamId stream, long addedCost, long share) {
-      Long streamCost = costByStream.get(stream);
-      return cost + addedCost <= share
-          || (cost + addedCost <= 2 * share
-              && (streamCost == null || streamCost + addedCost <= share / streams.size()));
+    ScheduledFlow(FlowId id, BundleFlow bundles, double startTag) {
+      this.id = id;
+      this.bundles = bundles;
+      this.startTag = startTag;
     }
   }
 
-  boolean isEmpty() {
-    return queues.isEmpty();
+  private record Turn(ScheduledFlow flow, VerifiedBundle bundle, double finishTag) {}
+
+  BundleQueue(BatchedSequences sequences, LoadMeter load, int committeeSize) {
+    this.sequences = sequences;
+    this.load = load;
+    this.committeeSize = committeeSize;
   }
 
-  boolean containsMember(int member) {
-    return queues.containsKey(member);
-  }
-
-  boolean containsBundle(BundleHeader header) {
-    MemberQueue queue = queues.get(header.stream().member());
-    Map<BundleHeader, VerifiedBundle> queued =
-        queue == null ? null : queue.streams.get(header.stream());
-    return queued != null && queued.containsKey(header);
+  /** Returns whether any queued bundle continues its stream. */
+  boolean hasReadyBundle() {
+    return flows.values().stream().anyMatch(flow -> flow.bundles.findNextBundle() != null);
   }
 
   void clear() {
-    queues.clear();
-    finishTags.clear();
-    totalCost = 0;
+    flows.clear();
+    virtualTime = 0;
+  }
+
+  /** Queues a new bundle if its member has less than {@code maxCost} queued. */
+  boolean offerBundle(VerifiedBundle bundle, long maxCost) {
+    return getFlow(new FlowId(bundle.getHeader().stream().member(), false))
+        .offerBundle(bundle, maxCost);
+  }
+
+  /** Queues the demand of {@code validator} in place of its previous one. */
+  void setDemand(int validator, VerifiedBundle bundle) {
+    FlowId id = new FlowId(validator, true);
+    flows.remove(id);
+    getFlow(id).offerBundle(bundle, Long.MAX_VALUE);
+  }
+
+  void expireBlockedStreams() {
+    flows.values().forEach(flow -> flow.bundles.expireBlockedStreams());
   }
 
   /**
-   * Queues a bundle if the queue is within {@code capacity} or its member within an equal share of
-   * that, and returns whether the queue now has it.
+   * Removes bundles in fair order, until they cost {@code maxCost} or fill a batch.
+   *
+   * @param unordered the lane's batches that the members' shares have not been charged with yet
    */
-  boolean offer(VerifiedBundle bundle, long capacity) {
-    BundleHeader header = bundle.getHeader();
-    long cost = Cost.computeBundleCost(bundle);
-    MemberQueue queue = queues.computeIfAbsent(header.stream().member(), _ -> new MemberQueue());
-    NavigableMap<BundleHeader, VerifiedBundle> queued = queue.streams.get(header.stream());
-    if (queued != null && queued.containsKey(header)) {
-      return true;
-    }
-    if (!queue.streams.isEmpty()
-        && totalCost + cost > capacity
-        && !queue.hasRoom(header.stream(), cost, capacity / queues.size())) {
-      return false;
-    }
-    totalCost += cost;
-    queue.cost += cost;
-    queue.costByStream.merge(header.stream(), cost, Long::sum);
-    queue
-        .streams
-        .computeIfAbsent(header.stream(), _ -> new TreeMap<>(SEQUENCE_ORDER))
-        .put(header, bundle);
-    return true;
-  }
+  List<VerifiedBundle> takeBundles(long maxCost, List<HeldBatch> unordered) {
+    unorderedCostsByMember.clear();
+    unordered.forEach(
+        batch -> batch.bundles().forEach(slot -> addUnorderedCost(slot.header(), slot.length())));
+    double demandWeight = computeDemandWeight();
+    PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingDouble(Turn::finishTag));
+    flows.values().forEach(flow -> scheduleTurn(flow, demandWeight, turns));
 
-  /**
-   * Removes bundles in fair order: until they cost {@code maxCost} or fill a batch. Those that are
-   * {@code isRedundant} are dropped.
-   */
-  List<VerifiedBundle> take(long maxCost, Predicate<BundleHeader> isRedundant) {
     List<VerifiedBundle> taken = new ArrayList<>();
     long takenCost = 0;
-    PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startTag));
-    queues.forEach((member, queue) -> turns.add(createTurn(member, queue)));
-    while (!turns.isEmpty()) {
+    while (!turns.isEmpty() && takenCost < maxCost) {
       Turn turn = turns.remove();
-      MemberQueue queue = turn.queue();
-      NavigableMap<BundleHeader, VerifiedBundle> stream = queue.streams.firstEntry().getValue();
-      VerifiedBundle bundle = stream.firstEntry().getValue();
-      long cost = Cost.computeBundleCost(bundle);
-      if (!isRedundant.test(bundle.getHeader())) {
-        if (takenCost >= maxCost || takenCost + cost > Limits.MAX_BATCH_BYTES) {
-          return taken;
+      // Another flow may have had the same bundle.
+      if (sequences.continuesStream(turn.bundle().getHeader())) {
+        takenCost += Cost.computeBundleCost(turn.bundle());
+        if (takenCost > Limits.MAX_BATCH_BYTES) {
+          break;
         }
-        taken.add(bundle);
-        takenCost += cost;
-        virtualTime = Math.max(virtualTime, turn.startTag());
-        finishTags.put(
-            turn.member(), turn.startTag() + Cost.computeShareCost(bundle.getByteCount()));
+        taken.add(turn.bundle());
+        addUnorderedCost(turn.bundle().getHeader(), turn.bundle().getByteCount());
+        sequences.addBundle(turn.bundle().getHeader());
+        virtualTime = Math.max(virtualTime, turn.finishTag());
+        turn.flow().bundles.removeBundle(turn.bundle());
+        turn.flow().startTag = virtualTime;
       }
-      stream.pollFirstEntry();
-      queue.streams.pollFirstEntry();
-      StreamId id = bundle.getHeader().stream();
-      if (stream.isEmpty()) {
-        queue.costByStream.remove(id);
-      } else {
-        queue.streams.putLast(id, stream);
-        queue.costByStream.merge(id, -cost, Long::sum);
-      }
-      queue.cost -= cost;
-      totalCost -= cost;
-      if (queue.streams.isEmpty()) {
-        queues.remove(turn.member());
-      } else {
-        turns.add(createTurn(turn.member(), queue));
-      }
+      scheduleTurn(turn.flow(), demandWeight, turns);
     }
-    finishTags.clear();
+    flows.values().removeIf(flow -> flow.bundles.isEmpty());
+    virtualTime = flows.isEmpty() ? 0 : virtualTime;
     return taken;
   }
 
-  private Turn createTurn(int member, MemberQueue queue) {
-    long finishTag = finishTags.getOrDefault(member, Long.MIN_VALUE);
-    return new Turn(member, queue, Math.max(virtualTime - BURST_COST, finishTag));
+  private void scheduleTurn(ScheduledFlow flow, double demandWeight, PriorityQueue<Turn> turns) {
+    VerifiedBundle bundle = flow.bundles.findNextBundle();
+    if (bundle != null) {
+      long cost = Cost.computeBundleCost(bundle);
+      double weight =
+          flow.id.isDemand()
+              ? demandWeight
+              : load.getQueueWeight(
+                  flow.id.member(),
+                  cost + unorderedCostsByMember.getOrDefault(flow.id.member(), 0L));
+      turns.add(new Turn(flow, bundle, flow.startTag + cost / weight));
+    }
+  }
+
+  private void addUnorderedCost(BundleHeader header, int byteCount) {
+    unorderedCostsByMember.merge(
+        header.stream().member(), Cost.computeBundleCost(byteCount), Long::sum);
+  }
+
+  private double computeDemandWeight() {
+    double memberWeight = 0;
+    for (FlowId id : flows.keySet()) {
+      memberWeight += id.isDemand() ? 0 : load.getQueueWeight(id.member(), 0);
+    }
+    return Math.max(1, memberWeight) * DEMAND_SHARE / (1 - DEMAND_SHARE) / committeeSize;
+  }
+
+  private BundleFlow getFlow(FlowId id) {
+    return flows.computeIfAbsent(
+            id, _ -> new ScheduledFlow(id, new BundleFlow(sequences), virtualTime))
+        .bundles;
   }
 }

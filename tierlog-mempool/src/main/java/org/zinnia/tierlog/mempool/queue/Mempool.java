@@ -1,180 +1,180 @@
 package org.zinnia.tierlog.mempool.queue;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
-import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.dissemination.lane.LaneChain;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.mempool.flow.Pacer;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * The bundles that wait for a batch of this replica's own lane. As the leader's, it admits them and
- * chooses each batch. As another validator's, it forwards them, and decides whether the leader is
- * overdue with one.
+ * The bundles that wait for a batch of this replica's own lane. As the leader's, it grants credit,
+ * queues bundles and chooses each batch. As another validator's, it passes bundles to the leader,
+ * and decides whether the leader is overdue with one.
  */
 public final class Mempool {
-  private final int self;
-  private final FlowControl flow;
-  private final List<Lane> lanes;
-  private final Lane lane;
-  private final BundleRateLimit rateLimit;
-  private final LaneIntake intake;
-  private final BatchBuilder builder;
-  private final BundleWatch watch;
-  private final DemandWatch demandWatch;
-  private final ThroughputWatch throughput;
+  /** A member's queue holds this multiple of its credit, since the replicas' figures differ. */
+  private static final int CREDIT_TOLERANCE_FACTOR = 2;
 
+  /** A bundle after a gap waits for at least this many target delays. */
+  private static final int GAP_TARGET_DELAYS = 4;
+
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Epoch epoch;
+  private final Lane lane;
+  private final LoadMeter load;
+  private final BatchedSequences sequences;
+  private final BundleQueue queue;
+  private final CreditGrants grants;
+  private final InclusionDeadline inclusionDeadline;
+  private final Deadline nextGapExpiry;
+
+  private Pacer pacer;
+  private @Nullable View view;
   private int leader = -1;
+  private boolean hasReadBranch;
 
   public Mempool(
       StepClock clock,
       Outbox outbox,
       Epoch epoch,
-      List<Lane> lanes,
-      FlowControl flow,
-      StreamCounters counters,
-      BooleanSupplier isCatchingUp) {
-    Parameters parameters = epoch.getParameters();
-    this.self = outbox.getSelf();
-    this.flow = flow;
-    this.lanes = lanes;
-    this.lane = lanes.get(epoch.getLane(self));
-    EngineId engine = lane.getCommittee().getEngine();
-    int timeoutMs = parameters.laneTimeoutMs();
-    this.rateLimit = new BundleRateLimit(clock, parameters.bundleLingerMs(), isCatchingUp);
-    this.intake = new LaneIntake(clock, outbox, parameters, engine, counters, rateLimit);
-    this.builder = new BatchBuilder(clock, outbox, epoch, flow, lane, intake);
-    this.watch = new BundleWatch(clock, outbox, timeoutMs, engine, counters);
-    this.demandWatch = new DemandWatch(clock, outbox, timeoutMs, lane, counters);
-    this.throughput = new ThroughputWatch(clock, flow, lane.getIndex());
-    lanes.forEach(anyLane -> anyLane.addOrderListener(tip -> onOrdered(anyLane, tip.batch())));
+      Lane lane,
+      LoadMeter load,
+      StreamCounters counters) {
+    ValidatorSet committee = lane.getCommittee();
+    this.clock = clock;
+    this.outbox = outbox;
+    this.epoch = epoch;
+    this.lane = lane;
+    this.load = load;
+    this.sequences = new BatchedSequences(counters);
+    this.queue = new BundleQueue(sequences, load, committee.getSize());
+    this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load, epoch.getTiming());
+    this.inclusionDeadline =
+        new InclusionDeadline(clock, outbox, epoch.getTiming(), lane, load, counters);
+    this.nextGapExpiry = new Deadline(clock);
+    this.pacer = createPacer();
+    lane.addOrderListener(tip -> onOrdered(tip.batch()));
   }
 
-  /** Follows the view of the lane's engine. */
-  public void setView(View view, int viewLeader) {
-    leader = viewLeader;
-    intake.setView(view, viewLeader);
+  /** Follows the lane's engine. Entry replicas resend their bundles to a new leader. */
+  public void setView(View currentView, int currentLeader) {
+    if (leader != currentLeader) {
+      leader = currentLeader;
+      queue.clear();
+    }
+    if (!currentView.equals(view)) {
+      view = currentView;
+      hasReadBranch = false;
+      sequences.resetBranch(List.of());
+      grants.clear();
+      inclusionDeadline.onViewChange();
+      pacer = createPacer();
+    }
   }
 
   /** Takes a bundle that {@code sender} has forwarded to the lane. */
   public void offerBundle(int sender, Route route, VerifiedBundle bundle) {
-    if (route == Route.ESCALATED && leader != self) {
-      watch.addBundle(bundle);
-      if (isOnlyLane()) {
-        demandWatch.addBundle(bundle);
-      }
-    }
-    if (route != Route.DEMANDED
-        || (isOnlyLane() && lane.getCommittee().getMembers().contains(sender))) {
-      intake.onBundle(sender, route, bundle);
+    if (leader == outbox.getSelf()) {
+      queueBundle(sender, route, bundle);
+    } else if (route == Route.ESCALATED) {
+      inclusionDeadline.addBundle(sender, bundle);
+    } else if (route == Route.ENTRY || route == Route.CREDIT_REQUEST) {
+      outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), Route.MEMBER, bundle);
     }
   }
 
-  public void onProbe(int sender, PeerMessage.StreamProbe probe) {
-    intake.onProbe(sender, probe);
-  }
-
-  /** Reports that {@code sender} says whether bundles wait in the queue of {@code laneIndex}. */
-  public void onLoadNotice(int sender, int laneIndex, boolean isOverloaded) {
-    Lane noticedLane = lanes.get(laneIndex);
-    if (noticedLane.isSuspended() || sender != noticedLane.getLeader()) {
-      return;
+  /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
+  public @Nullable BatchBody takeBatch(ProposalRef parent) {
+    if (!hasReadBranch) {
+      hasReadBranch = true;
+      sequences.resetBranch(lane.getChain().getPath(0, parent));
     }
-    if (isOverloaded) {
-      flow.onOverloadNotice(laneIndex);
-    } else {
-      flow.onOverloadEnd(laneIndex);
-    }
+    long maxCost =
+        queue.hasReadyBundle()
+            ? pacer.getBatchLimit(lane.getChain().getCost(parent), clock.getNowMs())
+            : 0;
+    BatchBody body =
+        maxCost > 0
+            ? BatchBody.concatenate(queue.takeBundles(maxCost, lane.getChain().getPath(0, parent)))
+            : null;
+    pacer.setBacklogged(queue.hasReadyBundle(), clock.getNowMs());
+    return body;
   }
 
-  /**
-   * Takes the bundles that follow {@code parent}, or returns null if none may be proposed now.
-   *
-   * @param relayDelayMs for how long batches wait in the queues of the lane's relays
-   */
-  public @Nullable BatchBody takeBatch(ProposalRef parent, IntSupplier relayDelayMs) {
-    return builder.takeBody(parent, relayDelayMs);
+  /** Reports a proposed body, of which {@code chunkedBytes} were sent ahead in chunks. */
+  public void onProposed(long height, BatchBody body, int chunkedBytes) {
+    long cost = Cost.computeBatchCost(body.getBatch(), body.getBundles().size());
+    pacer.onProposed(height, cost, chunkedBytes, clock.getNowMs());
   }
 
+  /** Empty batches are exempt from the windows, but stop at what one block can still order. */
   public boolean hasRoomForEmptyBatch(ProposalRef parent) {
-    return builder.hasRoomForEmptyBatch(parent);
+    return lane.getChain().getSize(parent) + Limits.MAX_BATCH_BYTES / 64
+        < 2L * epoch.getParameters().laneWindowBytes();
   }
 
-  /** Follows the view that this replica leads, and the engine's highest certificate. */
-  public void followVotes(View ledView, Rank certified) {
-    builder.followVotes(ledView, certified);
+  /** Reports the engine's highest certificate. */
+  public void onCertified(Rank certified) {
+    if (certified.view().equals(view)) {
+      pacer.onCertified(certified.height(), clock.getNowMs());
+    }
   }
 
   /** Reports each batch that the lane commits, in the order of their heights. */
   public void onCommitted(HeldBatch batch) {
-    watch.onCommitted(batch);
-    demandWatch.onCommitted(batch);
-    throughput.onCommitted(
-        Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
-    rateLimit.onCommitted(batch.proposal().getView(), batch.bundles());
+    inclusionDeadline.onCommitted(batch);
   }
 
-  /** Forwards the watched bundles, and returns whether the leader is overdue with any. */
+  /** Returns whether the leader has missed the inclusion deadline of a bundle. */
   public boolean pollInclusion() {
-    if (flow.isLaneOverloaded(lane.getIndex())) {
-      watch.extendTimeouts();
+    return inclusionDeadline.pollDemand(leader);
+  }
+
+  private void queueBundle(int sender, Route route, VerifiedBundle bundle) {
+    int member = bundle.getHeader().stream().member();
+    if (route == Route.DEMANDED && lane.getCommittee().contains(sender)) {
+      queue.setDemand(sender, bundle);
+      return;
     }
-    LaneChain chain = lane.getChain();
-    LongSupplier backlogCost =
-        () -> builder.isAwaitingOrder(chain.getNewest()) ? Long.MAX_VALUE : lane.getBacklogCost();
-    BooleanSupplier isWindowFull = () -> backlogCost.getAsLong() >= flow.getWindow(lane.getIndex());
-    IntPredicate mayDelayMember =
-        member ->
-            flow.isLaneOverloaded(lane.getIndex())
-                || isWindowFull.getAsBoolean()
-                || rateLimit.isNearLimit(member);
-    boolean isTooSlow = throughput.poll(leader, backlogCost);
-    boolean isStreamOverdue = watch.getStreamWatch().pollOmissions(leader, lane, mayDelayMember);
-    boolean isDemandOverdue = demandWatch.pollDemands(leader, flow.hasUploadQueue());
-    return watch.poll(leader, isWindowFull, chain.getRoot().height())
-        || isTooSlow
-        || isStreamOverdue
-        || isDemandOverdue;
+    // A copy earns no grant, or a replica could divert a member's grants by repeating its bundles.
+    long maxCost = CREDIT_TOLERANCE_FACTOR * grants.getCredit(member) + Limits.MAX_BUNDLE_BYTES;
+    if (queue.offerBundle(bundle, maxCost)
+        && (route == Route.CREDIT_REQUEST || route == Route.MEMBER)) {
+      // A validator does not name the entry replica, which is usually the member's own.
+      grants.onRequest(
+          route == Route.MEMBER ? member : sender,
+          member,
+          pacer.getCreditPool(),
+          pacer.isThrottling(clock.getNowMs()));
+    }
   }
 
-  /**
-   * Returns whether the leader of {@code view} has committed more bundles than members may send.
-   */
-  public boolean isRateLimitExceededIn(View view) {
-    return rateLimit.isExceededIn(view);
+  private void onOrdered(ProposalRef tip) {
+    pacer.onOrdered(tip.height(), clock.getNowMs());
+    if (nextGapExpiry.restartIfExpired(
+        (long) GAP_TARGET_DELAYS * epoch.getTiming().targetDelayMs())) {
+      sequences.removeOrdered();
+      queue.expireBlockedStreams();
+    }
   }
 
-  /** Tells all replicas when this leader's queue starts or ends. */
-  public void announceLoad() {
-    builder.announceOverload();
-  }
-
-  private void onOrdered(Lane orderedLane, ProposalRef tip) {
-    LaneChain chain = orderedLane.getChain();
-    chain.getPath(0, tip).forEach(batch -> rateLimit.onOrdered(batch.bundles()));
-    flow.onBlock(orderedLane.getIndex(), tip.height(), chain.getCost(tip));
-  }
-
-  /** Returns whether a censored stream has no other lane to move to. */
-  private boolean isOnlyLane() {
-    return lanes.stream().filter(other -> !other.isSuspended()).count() == 1;
+  private Pacer createPacer() {
+    return new Pacer(load, lane.getIndex(), lane.getCommittee().getSize(), epoch.getParameters());
   }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
-import org.zinnia.tierlog.mempool.flow.FlowControl;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -26,13 +26,7 @@ class EntryReplicaTest {
           fixture.random,
           epoch,
           fixture.lanes,
-          new FlowControl(
-              fixture.clock,
-              fixture.store,
-              fixture.listener,
-              epoch.getTiming(),
-              epoch.getParameters().laneWindowBytes(),
-              1),
+          new LoadMeter(fixture.clock, epoch.getTiming(), 7, 1),
           fixture.counters);
 
   @Test
@@ -62,17 +56,6 @@ class EntryReplicaTest {
 
     assertThat(fillQuota(6, 0, LARGE_BYTES)).isGreaterThan(10);
     assertThat(isAccepted(0, 0, 0, LARGE_BYTES)).isTrue();
-  }
-
-  @Test
-  void sendsAFailedOverBacklogAtOnceWhileTheLogIsStalledButNotDuringAnOutage() {
-    IntStream.range(0, 10).forEach(sequence -> isAccepted(1, 0, sequence, 50_000));
-    assertThat(entry.getLogCondition()).isEqualTo(LogCondition.STALLED);
-    assertThat(fixture.countSentMessages()).isEqualTo(10);
-
-    fixture.clock.setTime(3L * epoch.getTiming().targetDelayMs(), 0);
-    assertThat(isAccepted(1, 0, 10, 50_000)).isTrue();
-    assertThat(fixture.countSentMessages()).isEqualTo(10);
   }
 
   /** Submits consecutive bundles until one is refused, and returns how many were accepted. */

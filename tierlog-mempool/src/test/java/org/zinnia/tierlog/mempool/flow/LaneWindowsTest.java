@@ -3,6 +3,7 @@ package org.zinnia.tierlog.mempool.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -13,19 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
-import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /** Runs twelve windows against a model: one FIFO bottleneck, then a fixed delay, then a block. */
 class LaneWindowsTest {
   private static final int LANE_COUNT = 12;
   private static final int CONTINENTAL_ROUND_TRIP_MS = 154;
-
-  private static final SigningCluster CLUSTER = new SigningCluster(4, 1);
 
   /** The share of the base delay that one round of votes takes. */
   private static final int ROUNDS_PER_DELAY = 5;
@@ -34,7 +30,7 @@ class LaneWindowsTest {
 
   private static final class Model {
     final Parameters parameters;
-    final FlowControl flow;
+    final LoadMeter load;
     final StepClock clock;
     final List<Pacer> pacers;
     final SplittableRandom random = new SplittableRandom(1);
@@ -53,19 +49,11 @@ class LaneWindowsTest {
 
     Model(int roundTripMs, int baseDelayMs) {
       this.parameters = Parameters.derive(roundTripMs, 2, LANE_COUNT);
-      LaneFixture fixture = new LaneFixture(CLUSTER, RecoveryMarker.NONE);
-      this.clock = fixture.clock;
-      this.flow =
-          new FlowControl(
-              fixture.clock,
-              fixture.store,
-              fixture.listener,
-              Timing.derive(parameters),
-              parameters.laneWindowBytes(),
-              LANE_COUNT);
+      this.clock = new StepClock(0, 0);
+      this.load = new LoadMeter(clock, Timing.derive(parameters), LANE_COUNT, LANE_COUNT);
       this.pacers =
           IntStream.range(0, LANE_COUNT)
-              .mapToObj(lane -> new Pacer(flow, lane, 4, Timing.derive(parameters), 0))
+              .mapToObj(lane -> new Pacer(load, lane, 4, parameters))
               .toList();
       this.baseDelayMs = baseDelayMs;
     }
@@ -81,8 +69,7 @@ class LaneWindowsTest {
       for (long endMs = nowMs + 1000L * durationS; nowMs < endMs; ) {
         nowMs += parameters.laneIntervalMs();
         clock.setTime(nowMs, 0);
-        long round = nowMs * ROUNDS_PER_DELAY / baseDelayMs;
-        flow.onTopLayerProgress(round + 1, round);
+
         if (nowMs % parameters.blockIntervalMs() == 0 && nowMs >= stallEndMs) {
           orderBatches();
         }
@@ -102,9 +89,7 @@ class LaneWindowsTest {
       pacers.get(lane).onCertified(nowMs - baseDelayMs / ROUNDS_PER_DELAY, nowMs);
       long room = pacers.get(lane).getBatchLimit(backlogWeights[lane], nowMs);
       long weight = Math.min(Math.min(room, Limits.MAX_BATCH_BYTES), queuedBytes[lane]);
-      if (weight < queuedBytes[lane]) {
-        flow.onOverloadNotice(lane);
-      }
+      pacers.get(lane).setBacklogged(weight < queuedBytes[lane], nowMs);
       if (weight > 0) {
         pacers.get(lane).onProposed(nowMs, weight, 0, nowMs);
         queuedBytes[lane] -= weight;
@@ -112,7 +97,6 @@ class LaneWindowsTest {
         busyUntilMs = Math.max(busyUntilMs, (double) nowMs) + weight / capacityBytesPerMs;
         long readyMs = (long) busyUntilMs + baseDelayMs - random.nextLong(baseDelayMs / 10);
         batches.add(new Batch(lane, nowMs, weight, nowMs, readyMs));
-        flow.onBatch(lane, nowMs, true, true);
       }
     }
 
@@ -125,9 +109,15 @@ class LaneWindowsTest {
         orderedHeights[batch.lane()] = batch.height();
         delaysMs.accept(nowMs - batch.heldMs());
       }
+      List<LoadMeter.OrderedCost> costs = new ArrayList<>();
       for (int lane = 0; lane < LANE_COUNT; lane++) {
-        flow.onBlock(lane, orderedHeights[lane], orderedBytes[lane] - previousBytes[lane]);
+        pacers.get(lane).onOrdered(orderedHeights[lane], nowMs);
+        if (orderedBytes[lane] > previousBytes[lane]) {
+          costs.add(
+              new LoadMeter.OrderedCost(lane, lane, orderedBytes[lane] - previousBytes[lane]));
+        }
       }
+      load.recordBlock(nowMs, costs, true);
     }
   }
 
@@ -183,19 +173,12 @@ class LaneWindowsTest {
     Model model = new Model(CONTINENTAL_ROUND_TRIP_MS, 450);
     model.offerLoad(LANE_COUNT, 96);
     model.runFor(10);
-    LaneFixture fixture = new LaneFixture(CLUSTER, RecoveryMarker.NONE);
-    FlowControl next =
-        new FlowControl(
-            fixture.clock,
-            fixture.store,
-            fixture.listener,
-            Timing.derive(model.parameters),
-            model.parameters.laneWindowBytes(),
-            LANE_COUNT / 2);
+    LoadMeter next =
+        new LoadMeter(model.clock, Timing.derive(model.parameters), LANE_COUNT, LANE_COUNT / 2);
 
-    next.inheritRates(model.flow);
+    next.inheritLoad(model.load);
 
-    assertThat(next.getWindow(0)).isGreaterThan(model.flow.getWindow(0) * 3 / 2);
+    assertThat(next.getLaneWindow(0)).isGreaterThan(model.load.getLaneWindow(0) * 3 / 2);
   }
 
   @Test
@@ -203,11 +186,11 @@ class LaneWindowsTest {
     Model model = new Model(CONTINENTAL_ROUND_TRIP_MS, 450);
     model.offerLoad(LANE_COUNT, 48);
     model.runFor(10);
-    long weight = model.flow.getWindow(0);
+    long weight = model.load.getLaneWindow(0);
     model.stallEndMs = model.nowMs + 10_000;
     model.runFor(10);
 
-    assertThat(model.flow.getWindow(0)).isGreaterThanOrEqualTo(weight);
+    assertThat(model.load.getLaneWindow(0)).isGreaterThanOrEqualTo(weight);
   }
 
   @Test

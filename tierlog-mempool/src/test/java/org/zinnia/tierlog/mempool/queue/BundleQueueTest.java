@@ -7,7 +7,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -17,7 +22,10 @@ class BundleQueueTest {
   private static final int LARGE_BYTES = 64 << 10;
 
   private final SigningCluster cluster = new SigningCluster(4, 1);
-  private final BundleQueue queue = new BundleQueue();
+  private final StreamCounters counters = new StreamCounters(Map.of());
+  private final LoadMeter load =
+      new LoadMeter(new StepClock(0, 0), cluster.getEpoch().getTiming(), 16, 4);
+  private final BundleQueue queue = new BundleQueue(new BatchedSequences(counters), load, 4);
 
   @Test
   void aFloodingMemberIsRefusedWhileAnotherIsAdmittedAndServedInTheNextBatch() {
@@ -31,6 +39,7 @@ class BundleQueueTest {
 
   @Test
   void backloggedMembersGetEqualBytesWhateverTheirBundleSize() {
+    useUpShares(2);
     fillQueue(0, LARGE_BYTES);
     fillQueue(1, 4 * LARGE_BYTES);
 
@@ -47,6 +56,7 @@ class BundleQueueTest {
 
   @Test
   void aMemberWithinItsShareGoesBeforeBackloggedOnes() {
+    useUpShares(3);
     for (int member = 0; member < 3; member++) {
       offerBundle(createBundle(member, 0, 0, LARGE_BYTES));
       offerBundle(createBundle(member, 0, 1, LARGE_BYTES));
@@ -55,11 +65,12 @@ class BundleQueueTest {
     VerifiedBundle quiet = createBundle(3, 0, 0, LARGE_BYTES);
     offerBundle(quiet);
 
-    assertThat(takeBundles(1)).containsExactly(quiet);
+    assertThat(takeBundles(Cost.computeBundleCost(quiet))).containsExactly(quiet);
   }
 
   @Test
   void aQuietMembersBurstDoesNotWaitBehindBackloggedMembers() {
+    useUpShares(3);
     for (int member = 0; member < 3; member++) {
       fillQueue(member, LARGE_BYTES / 4);
     }
@@ -70,7 +81,8 @@ class BundleQueueTest {
             .toList();
     burst.forEach(this::offerBundle);
 
-    assertThat(takeBundles(1 << 20).subList(0, burst.size())).isEqualTo(burst);
+    // At most two backlogged members are still due in the current round.
+    assertThat(takeBundles(1 << 20).subList(0, burst.size() + 2)).containsAll(burst);
   }
 
   @Test
@@ -79,8 +91,10 @@ class BundleQueueTest {
     offerBundle(createBundle(0, 0, 0, LARGE_BYTES));
     offerBundle(second);
 
-    assertThat(queue.take(1, header -> header.firstSequence() == 0)).containsExactly(second);
-    assertThat(queue.isEmpty()).isTrue();
+    counters.advance(Map.of(new StreamId(0, 0), 1L));
+
+    assertThat(takeBundles(1)).containsExactly(second);
+    assertThat(queue.hasReadyBundle()).isFalse();
   }
 
   @Test
@@ -94,23 +108,83 @@ class BundleQueueTest {
   }
 
   @Test
-  void aStreamsBacklogDoesNotKeepOutItsMembersOtherStreams() {
-    int backlogCount = fillQueue(0, LARGE_BYTES);
-    int otherCount = 0;
-    while (offerBundle(createBundle(0, 1, otherCount, LARGE_BYTES))) {
-      otherCount++;
+  void bundlesAfterAGapDoNotKeepOutTheirMembersOtherStreams() {
+    int sequence = 1;
+    while (offerBundle(createBundle(0, 0, sequence, LARGE_BYTES))) {
+      sequence++;
     }
+    VerifiedBundle other = createBundle(0, 1, 0, LARGE_BYTES);
 
-    assertThat(otherCount).isBetween(backlogCount / 2 - 1, backlogCount / 2 + 1);
+    assertThat(offerBundle(other)).isTrue();
+    assertThat(takeBundles(Long.MAX_VALUE)).containsExactly(other);
   }
 
   @Test
-  void aResentBundleIsAcceptedByAFullQueueAndServedOnce() {
+  void aBundleAfterAGapWaitsForItsPredecessorUntilItExpires() {
+    VerifiedBundle successor = createBundle(0, 0, 1, 1);
+    offerBundle(successor);
+    offerBundle(createBundle(0, 1, 1, 1));
+    queue.expireBlockedStreams();
+    assertThat(queue.hasReadyBundle()).isFalse();
+
+    counters.advance(Map.of(new StreamId(0, 0), 1L));
+    queue.expireBlockedStreams();
+    counters.advance(Map.of(new StreamId(0, 1), 1L));
+
+    assertThat(takeBundles(Long.MAX_VALUE)).containsExactly(successor);
+  }
+
+  @Test
+  void backlogsDrainInProportionToTheUsualLoad() {
+    for (int block = 0; block < 100; block++) {
+      load.recordBlock(
+          100L * block,
+          List.of(
+              new LoadMeter.OrderedCost(0, 0, 3_000_000),
+              new LoadMeter.OrderedCost(0, 1, 1_000_000),
+              new LoadMeter.OrderedCost(1, 2, 8_000_000)),
+          false);
+    }
+    fillQueue(0, LARGE_BYTES);
+    fillQueue(1, LARGE_BYTES);
+
+    List<VerifiedBundle> taken = takeBundles(Long.MAX_VALUE).subList(0, 40);
+
+    assertThat(taken)
+        .filteredOn(bundle -> bundle.getHeader().stream().member() == 0)
+        .hasSizeBetween(29, 31);
+  }
+
+  @Test
+  void smallBundlesPayForTheirSignatures() {
+    fillQueue(0, 8);
+    fillQueue(1, LARGE_BYTES);
+
+    assertThat(takeBundles(2 << 20))
+        .filteredOn(bundle -> bundle.getHeader().stream().member() == 0)
+        .hasSizeBetween(230, 270);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 100", "1, 600000", "2, 600000"})
+  void aDemandIsServedOnceAndAheadOfAFlood(int floodingMember, int instructionBytes) {
+    fillQueue(floodingMember, instructionBytes);
+    VerifiedBundle demanded = createBundle(1, 1, 0, 100);
+    queue.setDemand(0, createBundle(3, 0, 0, Limits.MAX_INSTRUCTION_BYTES));
+    queue.setDemand(2, demanded);
+    queue.setDemand(3, demanded);
+
+    assertThat(takeBundles(8 * Cost.computeBundleCost(demanded))).containsOnlyOnce(demanded);
+    assertThat(takeBundles(Long.MAX_VALUE)).doesNotContain(demanded);
+  }
+
+  @Test
+  void aResentBundleIsServedOnce() {
     int admittedCount = fillQueue(0, LARGE_BYTES);
 
-    assertThat(offerBundle(createBundle(0, 0, 0, LARGE_BYTES))).isTrue();
-    assertThat(takeBundles(Long.MAX_VALUE)).hasSize(admittedCount);
-    assertThat(queue.isEmpty()).isTrue();
+    assertThat(offerBundle(createBundle(0, 0, 0, LARGE_BYTES))).isFalse();
+    assertThat(takeBundles(1).size() + takeBundles(Long.MAX_VALUE).size()).isEqualTo(admittedCount);
+    assertThat(queue.hasReadyBundle()).isFalse();
   }
 
   @Test
@@ -122,6 +196,19 @@ class BundleQueueTest {
 
     assertThat(takeBundles(Cost.computeBundleCost(first))).containsExactly(first);
     assertThat(takeBundles(1)).containsExactly(second);
+  }
+
+  /** Lets the first {@code memberCount} members exceed their equal shares, by equal amounts. */
+  private void useUpShares(int memberCount) {
+    load.recordBlock(
+        0,
+        IntStream.range(0, 16)
+            .mapToObj(
+                member ->
+                    new LoadMeter.OrderedCost(
+                        0, member, member < memberCount ? 11_000_000 : 10_000_000))
+            .toList(),
+        true);
   }
 
   /** Offers the member's bundles until one is refused, and returns how many were admitted. */
@@ -138,10 +225,20 @@ class BundleQueueTest {
   }
 
   private List<VerifiedBundle> takeBundles(long maxByteCount) {
-    return queue.take(maxByteCount, _ -> false);
+    List<VerifiedBundle> taken = queue.takeBundles(maxByteCount, List.of());
+    load.recordBlock(
+        0,
+        taken.stream()
+            .map(
+                bundle ->
+                    new LoadMeter.OrderedCost(
+                        0, bundle.getHeader().stream().member(), Cost.computeBundleCost(bundle)))
+            .toList(),
+        true);
+    return taken;
   }
 
   private boolean offerBundle(VerifiedBundle bundle) {
-    return queue.offer(bundle, Limits.MAX_BATCH_BYTES);
+    return queue.offerBundle(bundle, Limits.MAX_BATCH_BYTES);
   }
 }

@@ -18,10 +18,7 @@ import org.zinnia.tierlog.protocol.Limits;
  * @param laneIntervalMs the time between a lane's batches
  * @param repairDelayMs how long a replica waits for the relay before it fetches a missing batch
  * @param requestTimeoutMs how long it waits for an answer before it asks another peer
- * @param overloadDelayMs how long a lane leader has a queue before it announces that
- * @param batchingTimeoutMs how long an entry replica waits for a batch with its bundle
- * @param targetDelayMs the time from a batch's proposal to its order, when its lane's window is
- *     full
+ * @param targetDelayMs a bound on the time from a bundle's acceptance to its order without faults
  */
 public record Timing(
     int roundTripMs,
@@ -35,8 +32,6 @@ public record Timing(
     int laneIntervalMs,
     int repairDelayMs,
     int requestTimeoutMs,
-    int overloadDelayMs,
-    int batchingTimeoutMs,
     int targetDelayMs) {
   /** The lowest rate at which a bundle reaches a quorum, with all its hops and copies. */
   private static final int MIN_TRANSFER_BYTES_PER_MS = 16;
@@ -57,12 +52,26 @@ public record Timing(
     // The leader needs a round trip to fetch what it is reminded of, and two to commit it.
     Checks.checkRange(
         "orderReminderMs", orderReminderMs, hubTimeoutMs, orderDeadlineMs - 3L * roundTripMs);
-    // A stream moves only after an overload notice, or its repaired batch, could have arrived.
-    Checks.checkRange(
-        "batchingTimeoutMs",
-        batchingTimeoutMs,
-        Math.max(overloadDelayMs, repairDelayMs) + (long) requestTimeoutMs,
-        targetDelayMs);
+  }
+
+  /** Returns the time from a batch's proposal to its certificate when the vote window is full. */
+  public int voteWindowMs() {
+    return roundTripMs * 7 / 4 + laneIntervalMs / 2;
+  }
+
+  /** Returns the time from a batch's proposal to its order when the order window is full. */
+  public int orderWindowMs() {
+    return 2 * roundTripMs + targetDelayMs / 2;
+  }
+
+  /** Returns the least time for which an entry replica waits for a batch with its bundle. */
+  public int minHedgeDelayMs() {
+    return 2 * (roundTripMs + laneIntervalMs);
+  }
+
+  /** Returns for how long a lane leader's grant of credit is valid. */
+  public int grantLifetimeMs() {
+    return 4 * targetDelayMs;
   }
 
   /** Returns the limit of a timeout that grows because {@code byteCount} may be in transit. */
@@ -87,7 +96,7 @@ public record Timing(
     int roundTripMs = parameters.roundTripMs();
     int blockTimeoutMs = parameters.blockTimeoutMs();
     int laneIntervalMs = parameters.laneIntervalMs();
-    int batchingTimeoutMs = 3 * roundTripMs + 2 * laneIntervalMs;
+
     return new Timing(
         roundTripMs,
         parameters.laneTimeoutMs(),
@@ -102,8 +111,8 @@ public record Timing(
         laneIntervalMs,
         /* repairDelayMs= */ roundTripMs / 2 + laneIntervalMs,
         /* requestTimeoutMs= */ 2 * roundTripMs,
-        /* overloadDelayMs= */ roundTripMs + laneIntervalMs,
-        batchingTimeoutMs,
-        /* targetDelayMs= */ batchingTimeoutMs + roundTripMs + 2 * parameters.blockIntervalMs());
+        /* targetDelayMs= */ 4 * roundTripMs
+            + 2 * laneIntervalMs
+            + 2 * parameters.blockIntervalMs());
   }
 }

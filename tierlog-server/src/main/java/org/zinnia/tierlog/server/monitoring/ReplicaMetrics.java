@@ -197,21 +197,17 @@ final class ReplicaMetrics {
 
   private void addLoadMetrics() {
     addStatusMetric(
-        "window_bytes",
-        "How much all lanes together may have unordered.",
-        status -> status.load().windowBytes());
+        "credit_bytes",
+        "How much of the own member's bundles may be on their way into the lanes' batches.",
+        status -> status.load().creditCost());
     addStatusMetric(
-        "overloaded_lanes",
-        "Lanes whose leader says that bundles wait in its queue.",
-        status -> status.load().overloadedLaneCount());
+        "throttled_members",
+        "Members whose bundles at this replica wait for credit, and fill their allowance.",
+        status -> status.load().throttledMemberCount());
     addStatusMetric(
-        "overloaded",
-        "1 if half of the lanes are overloaded, or this machine's CPU is saturated.",
-        status -> status.load().isOverloaded() ? 1 : 0);
-    addStatusMetric(
-        "repair_budget_exhausted",
-        "1 while the replica postpones fetches and resends that could duplicate traffic.",
-        status -> status.load().hasRepairCredit() ? 0 : 1);
+        "hedged_streams_total",
+        "Streams whose late bundles this replica has sent again.",
+        status -> status.load().hedgeCount());
   }
 
   private void addPeerMetrics() {

@@ -36,8 +36,8 @@ import org.zinnia.tierlog.ledger.LedgerCluster;
 import org.zinnia.tierlog.ledger.ScriptedLog;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.mempool.entry.Admission;
+import org.zinnia.tierlog.mempool.entry.LoadState;
 import org.zinnia.tierlog.mempool.entry.LogCondition;
-import org.zinnia.tierlog.mempool.flow.LoadState;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -265,7 +265,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(4096, 1, true, false),
+        new LoadState(4096, 1, 0),
         Checkpoint.GENESIS,
         0,
         0,

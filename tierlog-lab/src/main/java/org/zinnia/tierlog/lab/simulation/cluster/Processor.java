@@ -28,7 +28,7 @@ public final class Processor {
   private final SharedLink link;
   private final double bytesPerUs;
   private final Usage usage = new Usage();
-  private final LoadMeter meter = new LoadMeter();
+
   private final LoadMeter queueMeter = new LoadMeter();
   private int queueDelayUs;
 
@@ -45,11 +45,6 @@ public final class Processor {
 
   public double getMegabytesPerS() {
     return bytesPerUs;
-  }
-
-  /** Returns the load since the last call. */
-  int measureLoadPercent() {
-    return meter.measurePercent(this);
   }
 
   /** Returns the mean wait for a core at the recent load, by Sakasegawa's formula for M/M/c. */

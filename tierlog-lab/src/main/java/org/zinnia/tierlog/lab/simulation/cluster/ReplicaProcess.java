@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -275,13 +274,6 @@ final class ReplicaProcess implements ReplicaListener {
   @Override
   public void onSaved(SavedCheckpoint checkpoint) {
     cluster.onSaved(machine, store, checkpoint);
-  }
-
-  @Override
-  public OptionalInt measureCpuPercent() {
-    return cluster.getBatchCache() == null
-        ? OptionalInt.empty()
-        : OptionalInt.of(machine.getProcessor().measureLoadPercent());
   }
 
   @Override

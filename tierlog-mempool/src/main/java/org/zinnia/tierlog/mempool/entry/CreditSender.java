@@ -1,0 +1,196 @@
+package org.zinnia.tierlog.mempool.entry;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Forwards each member's bundles to the lanes' leaders, within its credit. Credit limits the cost
+ * that was sent to a lane and is in no batch yet, so each batch returns credit without a message.
+ */
+final class CreditSender {
+  /** A client assumes this allowance before it is told one. */
+  private static final long MIN_ALLOWANCE = 128 << 10;
+
+  /** Half of what the transport queues for one peer. */
+  private static final long MAX_CREDIT = 8 << 20;
+
+  private static final int PATH_LIFETIME_TARGET_DELAYS = 16;
+
+  private final StepClock clock;
+  private final Outbox outbox;
+  private final Epoch epoch;
+  private final List<Lane> lanes;
+  private final LoadMeter load;
+  private final PendingStreams streams;
+  private final Map<GrantKey, Grant> grants = new HashMap<>();
+
+  /** By member, as of its last {@link #sendBundles}. */
+  private final Map<Integer, Long> allowances = new HashMap<>();
+
+  private final Map<Integer, Path> pathsByLane = new HashMap<>();
+  private long throttlingEndMs = Long.MIN_VALUE;
+
+  /** The validator that is sent the bundles for {@code leader}, which may be the leader itself. */
+  private record Path(int leader, int receiver, long sinceMs) {}
+
+  private record GrantKey(int lane, int member) {}
+
+  private record Grant(int leader, long cost, boolean isThrottled, long expiryMs) {}
+
+  CreditSender(
+      StepClock clock,
+      Outbox outbox,
+      Epoch epoch,
+      List<Lane> lanes,
+      LoadMeter load,
+      PendingStreams streams) {
+    this.clock = clock;
+    this.outbox = outbox;
+    this.epoch = epoch;
+    this.lanes = lanes;
+    this.load = load;
+    this.streams = streams;
+  }
+
+  /** Returns the cost that {@code member} may add to its bundles that wait for credit. */
+  long getAllowance(int member) {
+    Long allowance = allowances.get(member);
+    return allowance == null || streams.getStreams(member).isEmpty()
+        ? computeMaxUnsentCost(member)
+        : allowance;
+  }
+
+  /** Returns the member's credit in all lanes together. */
+  long computeTotalCredit(int member) {
+    long credit = 0;
+    for (Lane lane : lanes) {
+      credit += getCredit(lane, member, lanes.size());
+    }
+    return credit;
+  }
+
+  /** Returns whether the lane's leader has said that the member gets only its fair share. */
+  boolean isThrottled(Lane lane, int member) {
+    Grant grant = findGrant(lane, member);
+    return grant != null
+        && grant.isThrottled()
+        && clock.getNowMs() < grant.expiryMs() + epoch.getTiming().grantLifetimeMs();
+  }
+
+  /** Returns whether a grant that throttles any member is still valid. */
+  boolean hasThrottledMember() {
+    return clock.getNowMs() < throttlingEndMs;
+  }
+
+  long countThrottlingLanes(int member) {
+    return lanes.stream().filter(lane -> isThrottled(lane, member)).count();
+  }
+
+  /**
+   * Alternates between sending to the lane's leader and through {@code validator}, in case the
+   * leader cannot or will not take bundles from this replica. A bundle that was sent at {@code
+   * failedSentMs}, before the last switch, does not count.
+   */
+  void switchPath(Lane lane, int validator, long failedSentMs) {
+    Path path = pathsByLane.get(lane.getIndex());
+    if (path == null || failedSentMs >= path.sinceMs()) {
+      int receiver = getReceiver(lane) == lane.getLeader() ? validator : lane.getLeader();
+      pathsByLane.put(lane.getIndex(), new Path(lane.getLeader(), receiver, clock.getNowMs()));
+    }
+  }
+
+  void onGrant(int sender, PeerMessage.CreditGrant grant) {
+    Lane lane = lanes.get(grant.engine().lane());
+    if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {
+      long expiryMs = clock.getNowMs() + epoch.getTiming().grantLifetimeMs();
+      grants.put(
+          new GrantKey(lane.getIndex(), grant.member()),
+          new Grant(sender, grant.cost(), grant.isThrottled(), expiryMs));
+      throttlingEndMs = grant.isThrottled() ? expiryMs : throttlingEndMs;
+      sendBundles(grant.member());
+    }
+  }
+
+  /** Sends the member's bundles for which there is credit, the oldest first. */
+  void sendBundles(int member) {
+    long nowMs = clock.getNowMs();
+    long[] unbatchedCosts = new long[lanes.size()];
+    long unsentCost = 0;
+    PriorityQueue<PendingStream> sendable =
+        new PriorityQueue<>(Comparator.comparingLong(PendingStream::getNextAcceptedMs));
+    for (PendingStream stream : streams.getStreams(member)) {
+      stream.skipBatchedBundles(nowMs);
+      unbatchedCosts[stream.getLane()] += stream.getUnbatchedCost();
+      if (stream.hasSendableBundle()) {
+        sendable.add(stream);
+      }
+    }
+
+    while (!sendable.isEmpty()) {
+      PendingStream stream = sendable.remove();
+      Lane lane = lanes.get(stream.getLane());
+      long credit =
+          getCredit(lane, member, Math.min(streams.getStreams(member).size(), lanes.size()));
+      if (unbatchedCosts[stream.getLane()] < credit && !lane.isDraining()) {
+        VerifiedBundle bundle = stream.takeNextBundle(unbatchedCosts[stream.getLane()], nowMs);
+        unbatchedCosts[stream.getLane()] += Cost.computeBundleCost(bundle);
+        Route route =
+            2 * unbatchedCosts[stream.getLane()] > credit ? Route.CREDIT_REQUEST : Route.ENTRY;
+        outbox.forwardBundle(
+            List.of(getReceiver(lane)), lane.getCommittee().getEngine(), route, bundle);
+        if (stream.hasSendableBundle()) {
+          sendable.add(stream);
+        }
+      } else {
+        // Only these streams count, so the bundle that fills a gap always gets an allowance.
+        unsentCost += stream.getCost() - stream.getSentCost();
+      }
+    }
+    for (PendingStream stream : streams.getStreams(member)) {
+      unsentCost += stream.isDraining() ? stream.getCost() - stream.getSentCost() : 0;
+    }
+    allowances.put(member, computeMaxUnsentCost(member) - unsentCost);
+  }
+
+  private int getReceiver(Lane lane) {
+    Path path = pathsByLane.get(lane.getIndex());
+    long lifetimeMs = (long) PATH_LIFETIME_TARGET_DELAYS * epoch.getTiming().targetDelayMs();
+    return path != null
+            && path.leader() == lane.getLeader()
+            && clock.getNowMs() - path.sinceMs() < lifetimeMs
+        ? path.receiver()
+        : lane.getLeader();
+  }
+
+  private long computeMaxUnsentCost(int member) {
+    return Math.max(MIN_ALLOWANCE, computeTotalCredit(member) / 2);
+  }
+
+  private long getCredit(Lane lane, int member, int usedLaneCount) {
+    Grant grant = findGrant(lane, member);
+
+    long credit =
+        Math.max(
+            load.getGuaranteedCredit(member, usedLaneCount),
+            grant == null || clock.getNowMs() >= grant.expiryMs() ? 0 : grant.cost());
+    return Math.min(credit, MAX_CREDIT);
+  }
+
+  private @Nullable Grant findGrant(Lane lane, int member) {
+    Grant grant = grants.get(new GrantKey(lane.getIndex(), member));
+    return grant != null && grant.leader() == lane.getLeader() ? grant : null;
+  }
+}

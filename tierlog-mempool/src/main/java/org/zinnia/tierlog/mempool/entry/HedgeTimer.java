@@ -1,0 +1,158 @@
+package org.zinnia.tierlog.mempool.entry;
+
+import java.util.List;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * Decides how late a stream is, as a multiple of its timeout. Neither the wait that a leader's
+ * grant announces nor a stall of tier 2 counts, because another lane would not remove them.
+ */
+final class HedgeTimer {
+  /** A throttled bundle may queue for this multiple of what its member's fair rate gives. */
+  private static final int QUEUEING_FACTOR = 3;
+
+  private static final int MAX_QUEUEING_TARGET_DELAYS = 8;
+
+  /** A bundle is first given the time to pass two links of 1 MB/s. */
+  private static final int TRANSFER_BYTES_PER_MS = 500;
+
+  private final StepClock clock;
+  private final Timing timing;
+  private final List<Lane> lanes;
+  private final LoadMeter load;
+  private final LogProgress progress;
+  private final CreditSender sender;
+  private final LaneSelector selector;
+
+  /** When tier 2 was last late with every lane. */
+  private long allLanesWaitedMs;
+
+  HedgeTimer(
+      StepClock clock,
+      Timing timing,
+      List<Lane> lanes,
+      LoadMeter load,
+      LogProgress progress,
+      CreditSender sender,
+      LaneSelector selector) {
+    this.clock = clock;
+    this.timing = timing;
+    this.lanes = lanes;
+    this.load = load;
+    this.progress = progress;
+    this.sender = sender;
+    this.selector = selector;
+  }
+
+  static boolean isLarge(int bundleBytes) {
+    return bundleBytes > Limits.MAX_UNCHUNKED_BUNDLE_BYTES;
+  }
+
+  void sampleLanes() {
+    if (lanes.stream()
+        .allMatch(lane -> lane.isSuspended() || lane.getWaitingMs() > timing.minHedgeDelayMs())) {
+      allLanesWaitedMs = clock.getNowMs();
+    }
+  }
+
+  /** Returns the lateness of the oldest bundle that was sent and is in no batch. */
+  double computeBatchLateness(PendingStream stream) {
+    VerifiedBundle bundle = stream.findUnbatchedBundle();
+    // After an outage, every member sends its whole credit at once.
+    if (bundle == null
+        || progress.isInOutage()
+        || progress.getRecoveryMs() < timing.targetDelayMs()
+        || isInTransfer(stream, bundle)) {
+      return 0;
+    }
+    Lane lane = lanes.get(stream.getLane());
+    long elapsedMs = stream.getUnbatchedMs(clock.getNowMs());
+    if (2 * lane.getBacklogCost() > load.getLaneWindow(lane.getIndex())) {
+      // The leader's window may be full, and only tier 2 can free it.
+      elapsedMs = progress.limitToRunningMs(elapsedMs);
+    }
+
+    boolean isThrottled = sender.isThrottled(lane, stream.getId().member());
+    long usualMs =
+        Math.max(
+            isThrottled ? selector.getUsualLatencyMs() : load.getOrderDelayMs(),
+            timing.minHedgeDelayMs());
+    double queueingMs =
+        lane.getSilenceMs() < 2 * usualMs ? computeQueueingMs(stream, isThrottled) : 0;
+    return elapsedMs / (usualMs + queueingMs + computeTransferMs(stream, bundle));
+  }
+
+  /** Returns the lateness of the oldest bundle that is in a batch. */
+  double computeOrderLateness(PendingStream stream) {
+    VerifiedBundle bundle = stream.findBatchedBundle();
+    if (bundle == null || isInTransfer(stream, bundle)) {
+      return 0;
+    }
+    long elapsedMs =
+        Math.min(stream.getBatchedMs(clock.getNowMs()), clock.getNowMs() - allLanesWaitedMs);
+    return progress.limitToRunningMs(elapsedMs)
+        / (selector.getUsualLatencyMs()
+            + timing.minHedgeDelayMs()
+            + computeTransferMs(stream, bundle));
+  }
+
+  /**
+   * Returns whether the late {@code bundle} should go to the lane's validators. The view timer
+   * replaces a leader that has stopped, so at first only one that seems to work is suspected.
+   */
+  boolean isEscalationDue(PendingStream stream, VerifiedBundle bundle) {
+    Lane lane = lanes.get(stream.getLane());
+    long unbatchedMs = stream.getUnbatchedMs(clock.getNowMs());
+    long carriedBytes =
+        (long)
+            (Math.max(unbatchedMs, stream.getUnorderedMs(clock.getNowMs()))
+                * load.getLaneRate(lane.getIndex()));
+    boolean areCopiesAffordable =
+        (long) lane.getCommittee().getSize() * bundle.getByteCount() <= carriedBytes
+            && !(isLarge(bundle.getByteCount()) && lane.getTransferBackoffMs() > 0);
+    boolean isLogRunning = progress.limitToRunningMs(unbatchedMs) > timing.roundTripMs();
+    return areCopiesAffordable
+        && (lane.getSilenceMs() < timing.minHedgeDelayMs()
+            || (isLogRunning && (stream.getHedgeCount() > 0 || lane.getWaitingMs() == 0)));
+  }
+
+  /**
+   * Returns how long the oldest unbatched bundle may wait behind its member's earlier ones. Nothing
+   * proves that a leader has to throttle, so that counts in full only if most lanes agree.
+   */
+  private double computeQueueingMs(PendingStream stream, boolean isThrottled) {
+    if (!isThrottled) {
+      return Math.min(
+          timing.targetDelayMs(), stream.getQueuedCost() / load.getLaneRate(stream.getLane()));
+    }
+    int member = stream.getId().member();
+    boolean isLogFull =
+        load.isCongested() || 2 * sender.countThrottlingLanes(member) > lanes.size();
+    return Math.min(
+        (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * timing.targetDelayMs(),
+        QUEUEING_FACTOR * stream.getQueuedCost() / load.getFairRate(stream.getLane(), member));
+  }
+
+  /** Returns whether the lane's links may be busy with the chunks of {@code bundle}. */
+  private boolean isInTransfer(PendingStream stream, VerifiedBundle bundle) {
+    Lane lane = lanes.get(stream.getLane());
+    return isLarge(bundle.getByteCount())
+        && (lane.isBodyArriving() || lane.isDraining())
+        && stream.getAssignedMs(clock.getNowMs())
+            < Timing.computeMaxTransferMs(bundle.getByteCount());
+  }
+
+  /** Each hedge queues a copy on a link that may be the cause, so it doubles this time. */
+  private static double computeTransferMs(PendingStream stream, VerifiedBundle bundle) {
+    int byteCount = bundle.getByteCount();
+    double transferMs =
+        Math.scalb((double) byteCount / TRANSFER_BYTES_PER_MS, stream.getHedgeCount());
+    return Timing.computeChunkingMs(byteCount)
+        + Math.min(transferMs, Timing.computeMaxTransferMs(byteCount));
+  }
+}

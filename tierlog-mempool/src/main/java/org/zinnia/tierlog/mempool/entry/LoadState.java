@@ -1,0 +1,10 @@
+package org.zinnia.tierlog.mempool.entry;
+
+/**
+ * A snapshot of an entry replica's flow control, for operators.
+ *
+ * @param creditCost the credit of the replica's own member, in all lanes together
+ * @param throttledMemberCount the members that have used up their allowance at this replica
+ * @param hedgeCount the streams that were sent again for lateness since the replica started
+ */
+public record LoadState(long creditCost, int throttledMemberCount, long hedgeCount) {}

@@ -1,0 +1,272 @@
+package org.zinnia.tierlog.mempool.flow;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.StoredRun;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+
+/**
+ * The rate at which the log orders each lane's and each member's bundles, and the credits and
+ * weights that follow from it. Every replica sees the same blocks, so all agree on these figures
+ * without a message, and a member can raise its own only by having bundles ordered.
+ */
+public final class LoadMeter {
+  /** The rate that is assumed for an idle lane. */
+  static final double MIN_COST_PER_MS = 250;
+
+  /** Covers the small bundles that one client seals until the first of them is in a batch. */
+  private static final long MIN_CREDIT = 32 << 10;
+
+  /** The time constants of the recent and of the usual load, in target delays. */
+  private static final int RECENT_TARGET_DELAYS = 2;
+
+  private static final int PEAK_TARGET_DELAYS = 16;
+  private static final int USUAL_TARGET_DELAYS = 64;
+
+  /** A member that floods an otherwise idle log gains no more weight than this. */
+  private static final double MAX_WEIGHT = 1.0 / 3;
+
+  /** A member may save up two windows of its equal share for a burst, and at least this. */
+  private static final double MIN_BURST_COST = 256 << 10;
+
+  /** A replica holds at most this share of full windows, since the rest is in transit. */
+  private static final double CONGESTED_WINDOW_SHARE = 0.85;
+
+  private static final double BACKLOG_SAMPLE_WEIGHT = 0.125;
+
+  /** Bounds the reads of {@link #restoreLoad}. */
+  private static final int RESTORED_BLOCK_COUNT = 32;
+
+  private final StepClock clock;
+  private final Timing timing;
+  private final int memberCount;
+  private final double[] recentLaneCosts;
+  private final Map<Integer, MemberLoad> memberLoads = new HashMap<>();
+
+  // Exponentially decayed sums. A rate is a cost divided by recentMs.
+  private double recentMs = 1;
+  private double recentCost;
+  private double usualCost;
+
+  /** The highest recent rate of all lanes together. */
+  private double peakRate;
+
+  private double windowShare;
+  private long congestionEndMs = Long.MIN_VALUE;
+  private long lastBlockMs;
+  private long lastTimestampMs;
+
+  /** Bundles of one member that one lane has had ordered. */
+  public record OrderedCost(int lane, int member, long cost) {}
+
+  private static final class MemberLoad {
+    double recentCost;
+    double usualCost;
+
+    /** An equal share of all ordered cost minus the member's own, within one burst either way. */
+    double shareBalance = MIN_BURST_COST;
+  }
+
+  public LoadMeter(StepClock clock, Timing timing, int memberCount, int laneCount) {
+    this.clock = clock;
+    this.timing = timing;
+    this.memberCount = memberCount;
+    this.recentLaneCosts = new double[laneCount];
+  }
+
+  /** Continues from the previous epoch, whose load the new lanes share equally. */
+  public void inheritLoad(LoadMeter previous) {
+    recentMs = previous.recentMs;
+    recentCost = previous.recentCost;
+    usualCost = previous.usualCost;
+    peakRate = previous.peakRate;
+    memberLoads.putAll(previous.memberLoads);
+    Arrays.fill(recentLaneCosts, recentCost / recentLaneCosts.length);
+  }
+
+  /** Continues from the end of the stored log. After a power cut no replica remembers the load. */
+  public void restoreLoad(LogStore log) {
+    long lastHeight = log.getCommittedHeight();
+    long baseHeight =
+        Math.max(log.getSpans().getLast().baseHeight(), lastHeight - RESTORED_BLOCK_COUNT);
+    try {
+      for (long height = baseHeight + 1; height <= lastHeight; height++) {
+        onCommitted(log.readBlock(height), false);
+      }
+    } catch (HistoryUnavailableException _) {
+      // The blocks below a damaged one give the same rate.
+    }
+  }
+
+  /**
+   * Reports a committed block. Empty blocks are skipped and long gaps are shortened, so an outage
+   * leaves the rates that its backlog needs.
+   *
+   * @param isCurrent false while catching up, when only the timestamps show the log's speed
+   */
+  public void onCommitted(CommittedBlock block, boolean isCurrent) {
+    List<OrderedCost> costs = new ArrayList<>(block.runs().size());
+    for (StoredRun stored : block.runs()) {
+      costs.add(
+          new OrderedCost(
+              block.batches().get(stored.batchIndex()).lane(),
+              stored.run().bundle().stream().member(),
+              Cost.computeBundleCost(stored.length())));
+    }
+    recordBlock(block.getCheckpoint().timestampMs(), costs, isCurrent);
+  }
+
+  /** Like {@link #onCommitted}, for a block that orders {@code costs}. */
+  public void recordBlock(long timestampMs, List<OrderedCost> costs, boolean isCurrent) {
+    if (costs.isEmpty()) {
+      return;
+    }
+    long timestampGapMs = timestampMs - lastTimestampMs;
+    // A replica that lags by a few blocks commits them in one burst.
+    long gapMs =
+        isCurrent ? Math.max(clock.getNowMs() - lastBlockMs, timestampGapMs / 2) : timestampGapMs;
+    lastBlockMs = clock.getNowMs();
+    lastTimestampMs = timestampMs;
+
+    advanceTime(Math.clamp(gapMs, 1, timing.targetDelayMs() / 2));
+    long blockCost = 0;
+    for (OrderedCost ordered : costs) {
+      long cost = ordered.cost();
+      MemberLoad load = getMemberLoad(ordered.member());
+      load.recentCost += cost;
+      load.usualCost += cost;
+      load.shareBalance -= cost;
+      // A restored block may be of an epoch with other lanes.
+      recentLaneCosts[Math.floorMod(ordered.lane(), recentLaneCosts.length)] += cost;
+      blockCost += cost;
+    }
+    recentCost += blockCost;
+    usualCost += blockCost;
+    peakRate = Math.max(peakRate, recentCost / Math.max(recentMs, timing.targetDelayMs()));
+    double burstCost =
+        Math.max(MIN_BURST_COST, 2 * peakRate * timing.orderWindowMs() / memberCount);
+    for (MemberLoad load : memberLoads.values()) {
+      double balance = load.shareBalance + (double) blockCost / memberCount;
+      load.shareBalance = Math.clamp(balance, -burstCost, burstCost);
+    }
+  }
+
+  public int getLaneCount() {
+    return recentLaneCosts.length;
+  }
+
+  /** Returns the cost per millisecond that the lane is known or assumed to carry. */
+  public double getLaneRate(int lane) {
+    return Math.max(MIN_COST_PER_MS, getLaneLoad(lane));
+  }
+
+  /** Returns what the lane orders in {@link Timing#orderWindowMs} at its present rate. */
+  public long getLaneWindow(int lane) {
+    return (long) (getLaneRate(lane) * timing.orderWindowMs());
+  }
+
+  /** Reports the cost that all lanes still hold after a block. */
+  public void sampleBacklog(long unorderedCost) {
+    double share =
+        unorderedCost / (getMeanLaneRate() * recentLaneCosts.length * timing.orderWindowMs());
+    windowShare += BACKLOG_SAMPLE_WEIGHT * (Math.min(2, share) - windowShare);
+    if (windowShare > CONGESTED_WINDOW_SHARE) {
+      congestionEndMs = clock.getNowMs() + (long) RECENT_TARGET_DELAYS * timing.targetDelayMs();
+    }
+  }
+
+  /** Returns for how long this replica has recently held a batch until its order. */
+  public long getOrderDelayMs() {
+    return (long) (windowShare * timing.orderWindowMs());
+  }
+
+  /** Returns whether the lanes' order windows have recently been nearly full. */
+  public boolean isCongested() {
+    return clock.getNowMs() < congestionEndMs;
+  }
+
+  /**
+   * Returns the cost that {@code member} may have on its way into each of {@code usedLaneCount}
+   * lanes without a grant: its recent load of one order window, and at least half of an equal share
+   * of all lanes' windows.
+   */
+  public long getGuaranteedCredit(int member, int usedLaneCount) {
+    double share =
+        recentLaneCosts.length
+            * Math.max(getRecentShare(member) / usedLaneCount, 0.5 / memberCount);
+    return Math.max(MIN_CREDIT, (long) (share * getMeanLaneRate() * timing.orderWindowMs()));
+  }
+
+  /** Returns the cost per millisecond that {@code member} can expect of a full lane. */
+  public double getFairRate(int lane, int member) {
+    return Math.max(getLaneLoad(lane), getMeanLaneRate())
+        * Math.max(1.0 / memberCount, Math.min(getRecentShare(member), getUsualWeight(member)));
+  }
+
+  /** Returns the member's weight when a leader divides its spare credit. */
+  public double getCreditWeight(int member) {
+    return Math.max(getRecentShare(member), getUsualWeight(member));
+  }
+
+  /**
+   * Returns the weight of the member's next bundle in a leader's fair queue, if that brings its
+   * unordered bundles to {@code cost}. Within an equal share of the log, it suffices to get twice
+   * that share from a single lane. Beyond, it is the member's usual share. A backlog grows in
+   * proportion to that, so all backlogs drain in the same time, as if the oldest work went first.
+   */
+  public double getQueueWeight(int member, long cost) {
+    double guaranteedWeight =
+        getMemberLoad(member).shareBalance >= cost ? 2.0 * recentLaneCosts.length / memberCount : 0;
+    return Math.max(guaranteedWeight, getUsualWeight(member));
+  }
+
+  /** Returns the lane's cost per millisecond, or the mean lane's if that is higher. */
+  double getLaneLoad(int lane) {
+    return Math.max(recentLaneCosts[lane], recentCost / recentLaneCosts.length) / recentMs;
+  }
+
+  /** Returns the same from the recent peak, which the start of a fault has not lowered. */
+  double getPeakLaneLoad(int lane) {
+    return Math.max(getLaneLoad(lane), peakRate / recentLaneCosts.length);
+  }
+
+  double getMeanLaneRate() {
+    return Math.max(MIN_COST_PER_MS, recentCost / recentMs) / recentLaneCosts.length;
+  }
+
+  private double getRecentShare(int member) {
+    return getMemberLoad(member).recentCost / Math.max(1, recentCost);
+  }
+
+  private double getUsualWeight(int member) {
+    double share = getMemberLoad(member).usualCost / Math.max(1, usualCost);
+    return Math.max(1.0 / memberCount, Math.min(share, MAX_WEIGHT));
+  }
+
+  private MemberLoad getMemberLoad(int member) {
+    return memberLoads.computeIfAbsent(member, _ -> new MemberLoad());
+  }
+
+  private void advanceTime(long elapsedMs) {
+    double targetDelays = (double) elapsedMs / timing.targetDelayMs();
+    double recentDecay = StrictMath.exp(-targetDelays / RECENT_TARGET_DELAYS);
+    double usualDecay = StrictMath.exp(-targetDelays / USUAL_TARGET_DELAYS);
+    recentMs = recentMs * recentDecay + elapsedMs;
+    peakRate *= StrictMath.exp(-targetDelays / PEAK_TARGET_DELAYS);
+    recentCost *= recentDecay;
+    usualCost *= usualDecay;
+    Arrays.setAll(recentLaneCosts, lane -> recentLaneCosts[lane] * recentDecay);
+    for (MemberLoad load : memberLoads.values()) {
+      load.recentCost *= recentDecay;
+      load.usualCost *= usualDecay;
+    }
+  }
+}
