@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -115,5 +116,10 @@ public final class ClientBuilder {
       client.markClosed();
     }
     return client;
+  }
+
+  /** Returns the client key. */
+  public Signer getSigner() {
+    return credentials.key();
   }
 }

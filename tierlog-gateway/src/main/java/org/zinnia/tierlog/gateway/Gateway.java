@@ -21,7 +21,6 @@ import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 
 /** A running gateway: its key table, its client, its role and its listeners. */
 public final class Gateway implements AutoCloseable {
@@ -38,14 +37,14 @@ public final class Gateway implements AutoCloseable {
    * Starts a gateway, and blocks until it is the writer or has reached it. The listeners refuse
    * requests meanwhile.
    *
-   * @param clientSecrets first that of {@code clientBuilder}, then any that only decrypt
+   * @param decryptionSecrets the current and earlier keys that decrypt the member's messages
    * @param auditSink takes the lines that name each payment's caller
    */
   public Gateway(
       GatewaySettings settings,
       ClientContext context,
       ClientBuilder clientBuilder,
-      List<Bytes> clientSecrets,
+      List<Bytes> decryptionSecrets,
       AuditLog.Sink auditSink)
       throws IOException {
     try {
@@ -73,11 +72,8 @@ public final class Gateway implements AutoCloseable {
       // A stale read would make the key table seem ahead of the log.
       log.refreshFloor().join();
       MemberIdentity identity =
-          new MemberIdentity(
-              context.getEpochs(),
-              settings.member(),
-              new NativeEd25519Scheme().createSigner(clientSecrets.getFirst()));
-      MessageCipher cipher = new MessageCipher(clientSecrets, identity::getConfiguration);
+          new MemberIdentity(context.getEpochs(), settings.member(), clientBuilder.getSigner());
+      MessageCipher cipher = new MessageCipher(decryptionSecrets, identity::getConfiguration);
       if (settings.participants() != null) {
         WarmUpFile.startProcessing(settings.member(), cipher);
       }

@@ -19,8 +19,8 @@ public final class MessageCipher {
   private final AttachmentCipher cipher;
   private final Supplier<Configuration> configuration;
 
-  public MessageCipher(List<Bytes> clientSecrets, Supplier<Configuration> configuration) {
-    this.cipher = new AttachmentCipher(clientSecrets);
+  public MessageCipher(List<Bytes> decryptionSecrets, Supplier<Configuration> configuration) {
+    this.cipher = new AttachmentCipher(decryptionSecrets);
     this.configuration = configuration;
   }
 
@@ -48,7 +48,10 @@ public final class MessageCipher {
   public Payment encryptAgain(Payment payment, UnaryOperator<Bytes> changeMessage) {
     Bytes message =
         readAttachment(payment)
-            .orElseThrow(() -> new IllegalArgumentException("the gateway's client key is revoked"));
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "the gateway lacks the member's current decryption key"));
     return encryptPayment(
         payment.idempotencyKey(),
         payment.transfer().withAttachment(changeMessage.apply(message)),
