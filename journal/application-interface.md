@@ -6,7 +6,7 @@ An independent model tester tried tierlog as a bank would, and could not adopt i
 class did commit, but clients refused the unknown outcome codes, there was no query, and one immediate outcome cannot say "queued,
 settled later". The author also had to write a Merkle tree and snapshots.
 
-This entry holds the design for all of that. The last section lists what is not built yet. [merkle-state.md](merkle-state.md) has the state and
+This entry holds the design for all of that. [running-a-jar.md](running-a-jar.md) has loading, failures and clients, and the last section here what is not built. [merkle-state.md](merkle-state.md) has the state and
 its measurements, and [settlement-rules.md](settlement-rules.md) the ledger's rules.
 
 ## Modules
@@ -54,7 +54,7 @@ return the first rejection.
 **Events are addressed to members, and each member has its own accumulator.** The events of one block for one member are a leaf, and
 the accumulator's peaks are a row of table 241. Leaves `i` to `j` with a Merkle range proof, and a state proof of that row, show that
 nothing between them is missing. The leaf count shows whether `j` is the last as of a certified log size. The cost depends only on that member's
-traffic. An event names its instruction's index, so a payment costs 11 bytes for each party, and a feed adds the instruction and its proof.
+traffic. An event names its instruction's index, so a payment costs about 3 bytes for each party, and a feed adds the instruction and its proof.
 
 | Option | Why not |
 |---|---|
@@ -71,7 +71,7 @@ A rejected instruction has no events. Its sender knows it from its own streams, 
 | `RuntimeException` in an instruction; an undeclared code, table or event | Rollback, and `APPLICATION_ERROR` | Every replica sees the same. The message is logged and never certified, since the JIT compiler may omit it |
 | `RuntimeException` in `endBlock` | The hook is rolled back, and execution continues | One poisoned row must not stop all payments, and governance can still upgrade normally |
 | Any exception in `createApplication` or `applyConfiguration` | Execution stops | New rules must not run on unmigrated rows, and an undo log of 2^27 accounts is too large |
-| An `Error`, also as the cause of an exception; a timeout | Execution stops, and the runtime refuses every later call and snapshot | It may happen on one replica only |
+| An `Error`, also as the cause of an exception | Execution stops, and the runtime refuses every later call and snapshot | It may happen on one replica only |
 
 An application that catches the abort still gets no outcome, because the runtime checks the signal again after the call. One that
 catches `Throwable` around an `OutOfMemoryError` diverges, and is stopped by the digest check.
@@ -82,33 +82,10 @@ Neither finds a `HashMap` that is keyed by an enum and iterated. A second run in
 
 ## Designed, and not built
 
-In the order in which to build them. Version 4's formats may change until it is released.
-
-1. **Pin and load a jar.** `ApplicationSpec` gains an optional SHA-256; without it, the application is the built-in ledger. A replica and `audit` look for
-   `HASH.jar` in a configured directory, read it once into memory, check the hash, and load its `ApplicationFactory` service with a class loader that
-   sees only the JDK and the interface. A replica that lacks the jar of its configuration refuses to start, and names the hash. `ApplicationMachine` then takes
-   a factory, and moves out of the ledger's module. `SettlementLedger` becomes the switch between factories at boundaries, which it already is for the legacy ledger.
-   The readiness query that admits a protocol version must also ask for the jar, and call `checkConfiguration`. Today only the commands call that.
-   The built-in ledger's rules are pinned by the protocol version, so a later change of them needs a factory for each version.
-2. **A watchdog.** `abortExecution` exists, but only the test kit calls it. A loop that never touches the state cannot be interrupted, so the
-   execution thread must be a daemon that the replica can abandon. Heap exhaustion may kill any thread, so the process must exit. Before it executes a
-   block for the second time, a replica writes a marker with the height and the jar's hash; after a start with that marker it orders, but does not execute.
-3. **Replace a jar that has stopped execution.** Ordering must go on, and reach a boundary, while no state is certified: check that first. A proposal
-   then carries `replaces_from_height`, which must be the latest checkpoint's `executedHeight + 1` in the block that records it. Every replica
-   drops its uncertified states and outcomes, restores the certified state, applies the new factory and executes again. Clients have seen only certified
-   outcomes, so none changes. An executor and `audit` read the boundaries ahead of the blocks, so they switch at that height and never run the faulty block.
-   Test an endless loop, heap exhaustion and a throwing migration.
-4. **Clients for any application.** `BlockOutcomes` and `OutcomeProof` leave `protocol.ledger`, and return the code. The SDK names it through the
-   schema table, and a receipt carries that proof; the Node verifier needs `StateProof` for it. `Schema` should gain field layouts for keys, values and
-   events, so that a command prints more than hex. The gateway needs an envelope with the idempotency key for opaque instructions, which the runtime strips.
-   `account_count` and `opening_balance` move from `Member` to generic attributes, as `MemberInfo` already has them. The rest of `protocol.ledger`
-   then becomes a module of formats that the SDK's ledger classes and the application share.
-5. **Store and serve feeds.** `endBlock` returns the batches, and `ApplicationMachine` drops them. Store them and the accumulators' nodes beside
-   the outcomes, with the same recomputation and transfer. A replica that starts from a snapshot has the peaks, so it can prove every later batch.
-   To stay near the member's own share of the log's bytes, one answer must share the Merkle paths of the instructions of one bundle and block.
-6. **Stream snapshots through the store and the source.** The runtime produces and loads chunks one at a time, and a download verifies each on arrival. But
-   `ExecutionStore`, `CertifiedSnapshot` and `SnapshotSource` still take a list, with a limit of 1,280 MiB. A download should also keep its verified
-   chunks when it changes source. For a state above the heap, a frozen page can become a reference into the mapped snapshot file, and `prefetchRows` the place where it is read.
-7. **The ledger through the gateway:** HTTP and gRPC calls for the new instructions, with the key in their attachment, and a pacs.008 as one leg in its own currency.
-   The gateway must also count opened accounts in a statement's memory quota.
-8. **The example application and the guide,** then `lab up --application`, `bench` and `simulate`, and a settlement day under faults.
+1. **Field layouts** in `Schema` for keys, values and events, so that a command prints more than hexadecimal.
+2. **Generic member attributes.** `account_count` and `opening_balance` are still fields of `Member`, because released geneses hash them there.
+3. **A feed with instructions.** To stay near the member's own share of the log's bytes, one answer must share the Merkle paths of the instructions of one bundle and block.
+4. **A state above the heap.** A frozen page can become a reference into the mapped snapshot file, and `prefetchRows` the place where it is read.
+   A download should also keep its verified chunks when it changes source.
+5. **The gateway:** an envelope with the idempotency key for opaque instructions, HTTP and gRPC calls for the ledger's new instructions, and a pacs.008 as one leg in its own currency.
+6. **A factory of the built-in ledger for each protocol version,** once its rules change again.

@@ -1,6 +1,7 @@
 # Bug 493: reservations could exceed the size of a snapshot
 
-**Fixed** before any release had reservations, except for the extremes below. Test: `LedgerTotalTest`.
+**Fixed** before any release had reservations. Totals came first; since snapshots [stream](running-a-jar.md#snapshots), only the heap limits a state.
+Tests: `LedgerTotalTest`, `LargeStateTest` and `TransferLimitsTest`.
 
 **Found by** an independent model tester. Reservations of one leg, with ids 32 apart and an expiry in another second each, share no page.
 200,000 of them took 150 bytes each in a snapshot, and about 600 in the heap. `max_reserved_legs_per_member` accepted 2^24, which is 2.5 GB for one member.
@@ -15,6 +16,6 @@ earlier members keep their rows when more join.
 
 **Cost.** With the default settings, 128 members that all fill their limit leave no reservation for the others. Transfers still settle.
 
-**Not covered.** The totals leave about 260 MB, which holds 20 million opening accounts at 12 bytes, their largest size, while a configuration may have 2^27.
+**Not covered by the totals.** The totals leave about 260 MB, which holds 20 million opening accounts at 12 bytes, their largest size, while a configuration may have 2^27.
 Accounts that are 256 indexes apart take about 110 bytes each, so with `max_accounts_per_member` at 2^24, about 130 members together can still exceed the size.
-Both need snapshots that the store streams.
+Both needed snapshots that the store streams.

@@ -109,6 +109,22 @@ test("verifies an exchange under the ledger settings of a genesis and of a recor
   );
 });
 
+test("names the outcome of a jar by its certified schema, and never as the ledger's", () => {
+  const jarGenesis = readTestData("application/genesis.json") as Genesis;
+  const queued = readTestData("application/queued.json") as Receipt;
+  const { schema_proof: schemaProof = "", ...withoutSchema } = queued;
+
+  assert.equal(verifyReceipt(jarGenesis, queued).outcome, "queued");
+  assert.throws(
+    () => verifyReceipt(jarGenesis, { ...withoutSchema, outcome: "malformed" }),
+    /expected a schema_proof/,
+  );
+  assert.throws(
+    () => verifyReceipt(jarGenesis, { ...queued, schema_proof: alterByte(schemaProof, -1) }),
+    /schema is not in the state/,
+  );
+});
+
 const ALTERATIONS: [Partial<Receipt>, RegExp][] = [
   [{ index: receipt.index + 1n }, /shows the index/],
   [{ cluster_id: alterByte(receipt.cluster_id, 0) }, /another cluster/],

@@ -7,8 +7,8 @@ package org.zinnia.tierlog.application;
  * ApplicationConfiguration} and on the arguments of the call. All mutable data belongs in the
  * {@link State}, since a replica may replace the instance between any two blocks.
  *
- * <p>An {@link Error} or a timeout may occur on one replica only, so it stops execution and never
- * becomes an outcome. Never catch an {@code Error}.
+ * <p>An {@link Error} or an endless loop may occur on one replica only, so it stops execution and
+ * never becomes an outcome. Never catch an {@code Error}.
  */
 public interface Application {
   /** Returns the outcome codes, event types and tables. Using an undeclared one throws. */
