@@ -100,3 +100,67 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is over 90% full, or will be full in 6 hours"
+
+      - alert: TierlogSlowReceipts
+        expr: >-
+          histogram_quantile(0.99,
+          sum by (instance, le) (rate(tierlog_stage_seconds_bucket{stage="entry_total"}[5m]))) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "1% of the bundles at {{ $labels.instance }} take over {{ $value }} s"
+
+      - alert: TierlogSlowHost
+        expr: >-
+          histogram_quantile(0.9, sum by (instance, stage, le)
+          (rate(tierlog_stage_seconds_bucket{stage=~"sync_.*|protocol_queue"}[5m]))) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.stage }} of {{ $labels.instance }} often takes over {{ $value }} s"
+
+  - name: tierlog-cluster
+    rules:
+      - alert: TierlogFewSpareReplicas
+        expr: tierlog_cluster_spare_replicas < tierlog_cluster_quorum / 8
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The log can spare only {{ $value }} more replicas"
+
+      - alert: TierlogClusterStatusStale
+        expr: time() - tierlog_cluster_status_timestamp_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "tierlog status has had no answer for 5 minutes on {{ $labels.instance }}"
+
+  - name: tierlog-gateway
+    rules:
+      - alert: TierlogGatewayUnavailable
+        expr: min by (instance) (up{job="tierlog-gateway"} == 0 or tierlog_gateway_ready == 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} is down, or /v1/status fails"
+
+      - alert: TierlogGatewayErrors
+        expr: >-
+          sum by (instance) (rate(tierlog_gateway_request_seconds_count{status=~"5..|UNAVAILABLE|INTERNAL"}[5m]))
+          > 0.01 * sum by (instance) (rate(tierlog_gateway_request_seconds_count[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 1% of the requests to gateway {{ $labels.instance }} fail"
+
+      - alert: TierlogGatewayCertificateExpiring
+        expr: tierlog_gateway_tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.file }} of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+
+      - alert: TierlogGatewayReloadFailed
+        expr: tierlog_gateway_reload_failed == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot load a changed TLS or roles file"

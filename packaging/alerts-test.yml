@@ -81,3 +81,38 @@ tests:
           - {labels: '{alertname="TierlogPeerMisbehavior"}', value: 1}
           - {labels: '{alertname="TierlogArchiveLag"}', value: 1}
           - {labels: '{alertname="TierlogDiskFilling"}', value: 1}
+
+  - name: slow stages, few spare replicas and a failing gateway each raise their alert
+    interval: 1m
+    input_series:
+      - {series: 'tierlog_stage_seconds_bucket{stage="entry_total", le="4"}', values: 0+100x30}
+      - {series: 'tierlog_stage_seconds_bucket{stage="entry_total", le="+Inf"}', values: 0+100x30}
+      - {series: 'tierlog_stage_seconds_bucket{stage="protocol_queue", le="0.1"}', values: 0+100x30}
+      - {series: 'tierlog_stage_seconds_bucket{stage="protocol_queue", le="+Inf"}', values: 0+100x30}
+      - {series: tierlog_cluster_spare_replicas, values: 0x30}
+      - {series: tierlog_cluster_quorum, values: 3x30}
+      - {series: tierlog_cluster_status_timestamp_seconds, values: 0x30}
+      - {series: 'up{job="tierlog-gateway"}', values: 1x30}
+      - {series: 'tierlog_gateway_ready{job="tierlog-gateway"}', values: 0x30}
+      - {series: 'tierlog_gateway_request_seconds_count{status="200"}', values: 0+100x30}
+      - {series: 'tierlog_gateway_request_seconds_count{status="503"}', values: 0+2x30}
+      - {series: tierlog_gateway_tls_expiry_timestamp_seconds, values: 1000000x30}
+      - {series: tierlog_gateway_reload_failed, values: 1x30}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 30m
+        exp_samples: [{labels: '{}', value: 8}]
+
+  - name: fast stages, one spare replica of four and a healthy gateway raise no alert
+    interval: 1m
+    input_series:
+      - {series: 'tierlog_stage_seconds_bucket{stage="entry_total", le="1"}', values: 0+100x30}
+      - {series: 'tierlog_stage_seconds_bucket{stage="entry_total", le="+Inf"}', values: 0+100x30}
+      - {series: tierlog_cluster_spare_replicas, values: 1x30}
+      - {series: tierlog_cluster_quorum, values: 3x30}
+      - {series: tierlog_cluster_status_timestamp_seconds, values: 0+60x30}
+      - {series: tierlog_gateway_ready, values: 1x30}
+      - {series: 'tierlog_gateway_request_seconds_count{status="409"}', values: 0+100x30}
+      - {series: tierlog_gateway_tls_expiry_timestamp_seconds, values: 2000000x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Checks the metrics, the dashboard and the alert for a stalled lane, with a lab and a real
-# Prometheus. Needs curl, jq, prometheus and promtool (Debian: curl, jq and prometheus).
+# Prometheus. Needs Debian's curl, jq, prometheus and prometheus-node-exporter.
 set -euo pipefail
 shopt -s inherit_errexit
 cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.."
 
 readonly MEMBER_COUNT=8 MONITORING_PORT=9400 PROMETHEUS_PORT=9390 TIMEOUT_S=120
+readonly GATEWAY=127.0.0.1:9391 GATEWAY_GRPC=127.0.0.1:9392 NODE_EXPORTER=127.0.0.1:9393
 
 work_directory=$(mktemp -d)
 lab=$work_directory/lab
@@ -43,8 +44,8 @@ host=$(jq --raw-output '.members[0].client_address | split(":")[0]' "$lab/genesi
 # The shipped configuration, with the lab's targets and a shorter interval.
 targets=$(seq --format "\"$host:%g\"" --separator , $MONITORING_PORT \
   $((MONITORING_PORT + MEMBER_COUNT - 1)))
-sed "s/15s/2s/; s/\"127.0.0.1:7002\"/$targets/" deploy/prometheus.yml \
-  >"$work_directory/prometheus.yml"
+sed "s/15s/2s/; s/\"127.0.0.1:7002\"/$targets/; s/127.0.0.1:7480/$GATEWAY/
+  s/127.0.0.1:9100/$NODE_EXPORTER/" deploy/prometheus.yml >"$work_directory/prometheus.yml"
 cp deploy/alerts.yml "$work_directory"
 promtool check config "$work_directory/prometheus.yml"
 prometheus --config.file "$work_directory/prometheus.yml" --log.level warn \
@@ -52,13 +53,22 @@ prometheus --config.file "$work_directory/prometheus.yml" --log.level warn \
 child_pids+=($!)
 ./tierlog bench --lab "$lab" --rate 500 --duration-s 600 >/dev/null 2>&1 &
 child_pids+=($!)
+./tierlog gateway --lab "$lab" --member 0 --data "$work_directory/gateway" --http $GATEWAY \
+  --grpc $GATEWAY_GRPC &
+child_pids+=($!)
+./tierlog status --lab "$lab" --member 0 --metrics-file "$work_directory/cluster.prom"
+prometheus-node-exporter --web.listen-address $NODE_EXPORTER --log.level warn \
+  --collector.disable-defaults --collector.textfile --collector.textfile.directory "$work_directory" &
+child_pids+=($!)
 
 wait_for_samples "sum(tierlog_ready) == $MEMBER_COUNT"
 wait_for_samples "min(tierlog_instructions_total) > 0"
 curl --silent --fail "http://$host:$MONITORING_PORT/metrics" | promtool check metrics
 echo "promtool accepts the metrics"
 
-queries=$(jq --raw-output '.panels[].targets[].expr | gsub("[$]job"; "tierlog")
+# This gateway has no TLS files.
+queries=$(jq --raw-output '.panels[].targets[].expr | select(contains("_tls_") | not)
+  | gsub("[$]job"; "tierlog")
   | gsub("[$]instance"; ".*") | gsub("[$]__rate_interval"; "30s")' deploy/grafana-dashboard.json)
 while read -r query; do
   wait_for_samples "$query"

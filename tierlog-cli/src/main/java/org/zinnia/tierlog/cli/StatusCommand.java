@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
@@ -40,6 +43,12 @@ final class StatusCommand implements Callable<Integer> {
 
   @Option(names = "--all", description = "List the active replicas too, however many there are.")
   boolean listsAll;
+
+  @Option(
+      names = "--metrics-file",
+      paramLabel = "FILE",
+      description = "Also write the number of spare replicas there, in Prometheus's format.")
+  @Nullable Path metricsFile;
 
   @Override
   public Integer call() throws IOException {
@@ -78,6 +87,12 @@ final class StatusCommand implements Callable<Integer> {
                   .thenApply(reported::withFreshCheckpoint)
                   .exceptionally(_ -> reported)
                   .join();
+    }
+    if (metricsFile != null) {
+      SmallFiles.replaceFile(
+          metricsFile,
+          StatusMetrics.formatMetrics(status, System.currentTimeMillis())
+              .getBytes(StandardCharsets.UTF_8));
     }
     output.printResult(
         status,

@@ -152,7 +152,9 @@ class MonitoringServerTest {
   }
 
   private static Set<String> readMetricNames(String file) throws IOException {
-    return findMetricNames(Files.readString(Path.of("..", file)));
+    // The gateway and the command status have metrics of their own.
+    return findMetricNames(
+        Files.readString(Path.of("..", file)).replaceAll("tierlog_(gateway|cluster)_", ""));
   }
 
   private static Set<String> findMetricNames(String text) {
