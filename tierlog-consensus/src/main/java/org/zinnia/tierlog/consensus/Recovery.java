@@ -177,14 +177,7 @@ final class Recovery {
 
   /** Looks in a verified certificate for a signature of this member that its disk does not show. */
   void checkForRollback(Certificate certificate) {
-    EngineState state = safety.getState();
-    boolean isUnknown =
-        switch (certificate) {
-          case QuorumCertificate votes -> votes.getRank().isAbove(state.lastVoted().getRank());
-          case ViewCertificate answers -> answers.statement().view().isAbove(state.view());
-          default -> false;
-        };
-    if (!isUnknown || !config.validators().hasSigned(config.self(), certificate)) {
+    if (!claimsUnknownSignature(certificate)) {
       return;
     }
 
@@ -197,10 +190,24 @@ final class Recovery {
     followHost();
   }
 
+  private boolean claimsUnknownSignature(Certificate certificate) {
+    EngineState state = safety.getState();
+    boolean isUnknown =
+        switch (certificate) {
+          case QuorumCertificate votes -> votes.getRank().isAbove(state.lastVoted().getRank());
+          case ViewCertificate answers -> answers.statement().view().isAbove(state.view());
+          default -> false;
+        };
+    return isUnknown && config.validators().hasSigned(config.self(), certificate);
+  }
+
   /** Examines a committed proposal; {@code commit} commits it or a descendant. */
   void onCommitted(Proposal proposal, QuorumCertificate commit) {
-    // A corrupted committee could commit a forged certificate in its lane.
-    if (isTopLayer()) {
+    // A corrupted committee could commit a forged certificate in its lane. Earlier releases
+    // could commit an invalid one in a block.
+    if (isTopLayer()
+        && claimsUnknownSignature(proposal.getJustify())
+        && config.validators().verifyCertificate(proposal.getJustify())) {
       checkForRollback(proposal.getJustify());
     }
     for (Nonce committed : proposal.getNonces()) {

@@ -213,7 +213,12 @@ final class BlockProcessor {
     Block block = proposal.getBlock();
     HeldBlock parent = chain.getBlock(proposal.getParent());
     if (entry.stage == BlockInbox.Stage.RECEIVED) {
-      String fault = rules.findHeaderFault(parent, proposal);
+      // The engine has verified the certificate only in a block that the leader has sent.
+      String fault =
+          entry.source == BlockInbox.Source.PULL
+                  && !epoch.getValidators().verifyCertificate(proposal.getJustify())
+              ? "its justify is invalid"
+              : rules.findHeaderFault(parent, proposal);
       // A quorum has checked a certified header. Release 0.1.0 had another order of leaders, so the
       // seed signature of its last boundary can fail here.
       if (fault != null && !inbox.getPath(certified).contains(proposal)) {

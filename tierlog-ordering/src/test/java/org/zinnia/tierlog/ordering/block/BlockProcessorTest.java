@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.ordering.block;
 
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import java.util.BitSet;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -51,7 +55,42 @@ class BlockProcessorTest {
             new Block(cut, checkpoint, seedSignature));
     inbox.add(boundary, BlockInbox.Source.PULL);
 
-    new BlockProcessor(
+    createProcessor()
+        .validateBlocks(isCertified ? boundary.getRef() : parent.ref());
+
+    assertThat(chain.holds(boundary.getRef())).isEqualTo(isCertified);
+  }
+
+  /** Bug 571: once committed, the forged signatures made every replica distrust its own disk. */
+  @ParameterizedTest(name = "isForged={0}")
+  @ValueSource(booleans = {true, false})
+  void aPulledAncestorIsHeldOnlyIfItsCertificateIsValid(boolean isForged) {
+    HeldBlock parent = chain.getRootBlock();
+    List<LaneTip> cut = BlockRules.repeatCut(parent);
+    Checkpoint checkpoint =
+        rules.createCheckpoint(
+            parent, View.FIRST, chain.sequence(parent, cut), 0, 0, parent.checkpoint().stateDigest(), null, null);
+    QuorumCertificate forged =
+        new QuorumCertificate(
+            new VoteStatement(epoch.getValidators().getEngine(), new View(9, 0), parent.ref(), null),
+            new AggregateSignature(BitSet.valueOf(new long[] {0b1111}), AggregateSignature.NONE.signature()));
+    Proposal ancestor =
+        new Proposal(
+            View.FIRST,
+            parent.ref(),
+            isForged ? forged : epoch.getValidators().getGenesisCertificate(),
+            List.of(),
+            new Block(cut, checkpoint, null));
+    inbox.add(ancestor, BlockInbox.Source.PULL);
+
+    createProcessor().validateBlocks(parent.ref());
+
+    assertThat(chain.holds(ancestor.getRef())).isEqualTo(!isForged);
+  }
+
+
+  private BlockProcessor createProcessor() {
+ return new BlockProcessor(
             fixture.clock,
             fixture.store,
             fixture.diskTrust,
@@ -61,9 +100,6 @@ class BlockProcessorTest {
             chain,
             inbox,
             rules,
-            new ExecutedStates())
-        .validateBlocks(isCertified ? boundary.getRef() : parent.ref());
-
-    assertThat(chain.holds(boundary.getRef())).isEqualTo(isCertified);
-  }
+            new ExecutedStates());
+}
 }
