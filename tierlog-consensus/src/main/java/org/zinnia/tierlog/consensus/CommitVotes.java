@@ -17,6 +17,8 @@ final class CommitVotes {
   /** By height. A later proposal's certificate commits them too, which bounds their number. */
   private final NavigableMap<Long, Request> requests = new TreeMap<>();
 
+  private long requestedHeight;
+
   private record Request(VoteStatement statement, SignatureCollector votes) {}
 
   CommitVotes(EngineConfig config, Peers peers, StepClock clock) {
@@ -25,18 +27,25 @@ final class CommitVotes {
     this.timeout = new Deadline(clock);
   }
 
-  /** Starts to collect the votes for a certificate that the leader is about to announce. */
-  void addRequest(QuorumCertificate certificate) {
-    VoteStatement statement = certificate.statement().toCommitVote();
+  /**
+   * Starts to collect the commit votes for a proposal. They can precede the leader's certificate.
+   */
+  void addProposal(VoteStatement firstVote) {
+    VoteStatement statement = firstVote.toCommitVote();
     requests.put(
         statement.proposal().height(),
         new Request(statement, new SignatureCollector(config.validators(), peers, statement)));
+  }
+
+  /** Reports that the leader has asked for the votes, by announcing the certificate. */
+  void onRequested(long height) {
+    requestedHeight = height;
     timeout.restart(config.roundTripMs());
   }
 
   /** Returns whether votes may still be on their way. They are never requested a second time. */
   boolean isPending() {
-    return !requests.isEmpty() && !timeout.hasExpired();
+    return requests.floorKey(requestedHeight) != null && !timeout.hasExpired();
   }
 
   /** Collects a commit vote, and returns the certificate that it completes. */

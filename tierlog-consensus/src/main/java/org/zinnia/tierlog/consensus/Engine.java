@@ -311,6 +311,10 @@ public final class Engine {
       return false;
     }
     ViewCertificate viewCertificate = message.viewCertificate();
+    if (config.usesCommitVotes() && !justify.isAbove(safety.getState().lock())) {
+      // It cannot become the lock, and nothing else trusts the signature in a batch's header.
+      justify = peers.selectVerifiedEquivalent(justify);
+    }
     if (isGivenUp(justify)
         || !peers.verify(sender, justify)
         || (viewCertificate != null && !peers.verify(sender, viewCertificate))) {
@@ -555,13 +559,15 @@ public final class Engine {
     if (getView().isAbove(heartbeat.highest().getView())) {
       answerLowerLeader(sender, heartbeat.highest().getView());
     } else if (sender == getLeader()) {
+      voter.onAnnouncement(heartbeat.highest().getProposal().height());
       nextKeepalive.restart(config.getKeepaliveIntervalMs());
       noteLeaderAlive();
-      if (config.usesCommitVotes()
-          && heartbeat.highest().equals(highest)
-          && highest.getProposal().height() > getCommittedHeight()) {
-        voter.sendCommitVote(highest);
-      }
+    }
+    // A collector's certificate may have other signers than the leader's.
+    if (config.usesCommitVotes()
+        && heartbeat.highest().statement().equals(highest.statement())
+        && highest.getProposal().height() > getCommittedHeight()) {
+      voter.sendCommitVote(highest);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
@@ -107,6 +108,17 @@ final class Peers {
     }
     addVerified(certificate);
     return true;
+  }
+
+  /** Returns a verified certificate with the same statement, or else {@code certificate}. */
+  QuorumCertificate selectVerifiedEquivalent(QuorumCertificate certificate) {
+    for (Certificate verified : verifiedCertificates) {
+      if (verified instanceof QuorumCertificate votes
+          && votes.statement().equals(certificate.statement())) {
+        return votes;
+      }
+    }
+    return certificate;
   }
 
   void addVerified(Certificate certificate) {

@@ -130,7 +130,7 @@ final class Proposer {
     }
 
     if (config.usesCommitVotes() && committedHeight < contentHeight) {
-      commitVotes.addRequest(justify);
+      commitVotes.onRequested(height);
     }
     // No proposal follows the commit of a boundary.
     if (config.usesCommitVotes()
@@ -149,6 +149,9 @@ final class Proposer {
     }
     recordCommit(commit);
     justify = justify.isAbove(commit) ? justify : commit;
+    // Collectors may have certified the proposal with votes that this leader lacks.
+    viewCertificate = null;
+    uncertified.headMap(commit.getProposal().height(), true).clear();
     // Members time their commits, so they must not learn of this one only with later batches.
     sendHeartbeat(commit);
     return commit;
@@ -239,6 +242,9 @@ final class Proposer {
             statement,
             new SignatureCollector(config.validators(), peers, statement),
             clock.getNowMs()));
+    if (config.usesCommitVotes() && committedHeight < contentHeight) {
+      commitVotes.addProposal(statement);
+    }
     host.addOwnProposal(proposal);
     peers.broadcast(message);
     clock.getTracer().traceStep(ProposalTracer.Step.PROPOSED, proposal);

@@ -29,6 +29,7 @@ final class Voter {
   private @Nullable QuorumCertificate highestBase;
   private long acceptedHeight;
   private long contentHeight;
+  private long announcedHeight;
 
   private @Nullable QuorumCertificate requestedBase;
   private EngineMessage.@Nullable Vote lastVote;
@@ -82,7 +83,12 @@ final class Voter {
     requestedBase = base;
   }
 
-  /** Answers a lane leader's announcement of a verified certificate. */
+  /** Reports that the leader has announced a certificate at {@code height}. */
+  void onAnnouncement(long height) {
+    announcedHeight = Math.max(announcedHeight, height);
+  }
+
+  /** Answers the announcement of a verified certificate. */
   void sendCommitVote(QuorumCertificate certificate) {
     if (recovery.isRecovered()) {
       safety.tryCommitVote(certificate, vote -> peers.send(leader, vote));
@@ -124,11 +130,11 @@ final class Voter {
     }
     while (!pending.isEmpty()) {
       Proposal proposal = pending.getFirst().proposal();
-      // A collector may have certified the newest block with votes that the leader lacks.
+      // A collector may have certified the newest proposal with votes that the leader lacks.
       boolean isNeeded =
           new Rank(proposal.getView(), proposal.getHeight()).isAbove(highest.getRank())
-              || (proposal.getEngine().isTopLayer()
-                  && pending.size() == 1
+              || (pending.size() == 1
+                  && proposal.getHeight() > announcedHeight
                   && proposal.getRef().equals(highest.getProposal()));
       if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign())) {
         return;

@@ -1,17 +1,19 @@
 package org.zinnia.tierlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+
 import java.util.BitSet;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
 import java.util.List;
-import org.zinnia.tierlog.protocol.log.Proposal;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.cluster.SigningCluster;
-import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
 class ForgedAncestorTest {
   /** Bug 571. Earlier releases voted for a block without verifying its ancestors' certificates. */
   @Test
@@ -23,10 +25,15 @@ class ForgedAncestorTest {
     QuorumCertificate forged =
         new QuorumCertificate(
             new VoteStatement(engine, new View(9, 0), root, null),
-            new AggregateSignature(BitSet.valueOf(new long[] {0b1111}), AggregateSignature.NONE.signature()));
+            new AggregateSignature(
+                BitSet.valueOf(new long[] {0b1111}), AggregateSignature.NONE.signature()));
 
-    fixture.engine.onCommitted(
-        new Proposal(View.FIRST, root, forged, List.of(), fixture.cluster.createPayload(engine)));
+    Proposal block =
+        new Proposal(View.FIRST, root, forged, List.of(), fixture.cluster.createPayload(engine));
+
+    fixture.engine.onVerifiedCertificate(
+        new QuorumCertificate(block.createVoteStatement().toCommitVote(), AggregateSignature.NONE));
+    fixture.engine.onCommitted(block);
     fixture.pollUntilIdle();
 
     assertThat(fixture.host.isDiskTrusted()).isTrue();

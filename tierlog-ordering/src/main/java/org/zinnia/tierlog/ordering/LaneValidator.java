@@ -6,6 +6,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
@@ -28,6 +29,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /** Hosts the engine of this replica's own lane. */
 public final class LaneValidator extends TierHost implements LaneVoter {
+  private final StepClock clock;
+  private final Epoch epoch;
   private final Outbox outbox;
   private final Lane lane;
   private final Mempool mempool;
@@ -42,6 +45,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
    */
   private BatchBody proposedBody = BatchBody.EMPTY;
 
+  private LaneCollectors collectors;
   private long reportedHeight;
   private boolean isBundleOverdue;
 
@@ -53,7 +57,8 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       BatchPublisher publisher,
       IntSupplier topLayerLeader) {
     super(services, lane.getCommittee().getEngine());
-    Epoch epoch = start.epoch();
+    this.clock = services.clock();
+    this.epoch = start.epoch();
     Parameters parameters = epoch.getParameters();
     ValidatorSet committee = lane.getCommittee();
     this.outbox = services.outbox();
@@ -70,6 +75,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
             parameters.laneIntervalMs(),
             epoch.getTiming());
     this.engine = createEngine(config, lane.getChain(), start);
+    this.collectors = new LaneCollectors(clock, outbox, epoch, engine);
   }
 
   public Engine getEngine() {
@@ -83,6 +89,9 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       case PeerMessage.Agreement(EngineMessage other) -> {
         publisher.onEngineMessage(sender, other);
         engine.onMessage(sender, other);
+        if (other instanceof EngineMessage.Vote vote) {
+          getCollectors().onVote(sender, vote);
+        }
       }
       case PeerMessage.BundleForward forward -> {
         mempool.setView(engine.getView(), engine.getLeader());
@@ -195,6 +204,21 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public void addOwnProposal(Proposal proposal) {
     publisher.addOwnBatch(proposal, proposedBody);
+  }
+
+  @Override
+  public void onVoteSent(EngineMessage.Vote vote) {
+    Proposal batch = lane.getChain().getProposal(vote.statement().proposal());
+    if (batch != null && batch.needsCommit()) {
+      getCollectors().sendCopies(vote);
+    }
+  }
+
+  private LaneCollectors getCollectors() {
+    if (!collectors.getView().equals(engine.getView())) {
+      collectors = new LaneCollectors(clock, outbox, epoch, engine);
+    }
+    return collectors;
   }
 
   @Override

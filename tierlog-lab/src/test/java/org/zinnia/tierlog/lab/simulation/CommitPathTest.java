@@ -3,12 +3,14 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,8 @@ import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
@@ -32,6 +36,8 @@ import org.zinnia.tierlog.server.ServerHooks;
 class CommitPathTest {
   private final Map<Long, Long> proposalTimesMs = new HashMap<>();
   private final List<Long> overseasDelaysMs = new ArrayList<>();
+  private final Map<ProposalRef, Long> batchTimesMs = new HashMap<>();
+  private final List<Long> laneDelaysMs = new ArrayList<>();
   private final Set<Integer> faultyMembers = new HashSet<>();
   private int faultCount;
 
@@ -53,6 +59,13 @@ class CommitPathTest {
     assertThat(overseasDelaysMs).hasSizeGreaterThan(10);
     assertThat(overseasDelaysMs.stream().sorted().toList().get(overseasDelaysMs.size() / 2))
         .isLessThan(92 + 51);
+  }
+
+  @Test
+  void aLaneCommitsInLessThanTwoRoundTripsOfItsLeader() {
+    startCluster(createSpec(24));
+
+    assertThat(laneDelaysMs.stream().sorted().toList().get(laneDelaysMs.size() / 2)).isLessThan(92);
   }
 
   @ParameterizedTest
@@ -91,6 +104,18 @@ class CommitPathTest {
           public void onProposalAppended(Machine machine, Proposal proposal) {
             if (proposal.getEngine().isTopLayer()) {
               proposalTimesMs.putIfAbsent(proposal.getHeight(), cluster.getScheduler().getNowMs());
+            } else {
+              batchTimesMs.putIfAbsent(proposal.getRef(), cluster.getScheduler().getNowMs());
+            }
+          }
+
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.LaneCommit(QuorumCertificate commit)
+                && batchTimesMs.containsKey(commit.getCommitted())) {
+              laneDelaysMs.add(
+                  cluster.getScheduler().getNowMs() - batchTimesMs.remove(commit.getCommitted()));
             }
           }
 
@@ -111,7 +136,10 @@ class CommitPathTest {
       @Override
       public Network decorateNetwork(Network network) {
         return (members, message) -> {
-          PeerMessage sent = faultyMembers.contains(member) ? applyFault(fault, message) : message;
+          PeerMessage sent =
+              faultyMembers.contains(member)
+                  ? applyFault(fault, message, members.size() > 1)
+                  : message;
           faultCount += message.equals(sent) ? 0 : 1;
           if (sent != null) {
             network.multicast(members, sent);
@@ -121,22 +149,30 @@ class CommitPathTest {
     };
   }
 
-  private static PeerMessage applyFault(Fault fault, PeerMessage message) {
+  private static PeerMessage applyFault(Fault fault, PeerMessage message, boolean isCopy) {
     return switch (message) {
       case PeerMessage.Agreement(EngineMessage.Vote vote)
           when fault == Fault.VOTES_ONLY_TO_COLLECTORS && vote.getEngine().isTopLayer() ->
           null;
-      case PeerMessage.Agreement(EngineMessage.Heartbeat announcement)
-          when fault == Fault.DROPS_CERTIFICATES && announcement.getEngine().isTopLayer() ->
+      case PeerMessage.Agreement(EngineMessage.Vote _)
+          when fault == Fault.VOTES_ONLY_TO_COLLECTORS && !isCopy ->
+          null;
+      case PeerMessage.Agreement(EngineMessage.Vote vote)
+          when fault == Fault.FORGES_COPIES && isCopy ->
+          new PeerMessage.Agreement(forgeVote(vote));
+      case PeerMessage.Agreement(EngineMessage.Heartbeat _)
+          when fault == Fault.DROPS_CERTIFICATES ->
           null;
       case PeerMessage.GroupReport report when fault == Fault.FORGES_COPIES -> {
         Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
-        votes.replaceAll(
-            (_, vote) ->
-                new EngineMessage.Vote(vote.statement(), AggregateSignature.NONE.signature()));
+        votes.replaceAll((_, vote) -> forgeVote(vote));
         yield new PeerMessage.GroupReport(report.engine(), votes, report.statuses());
       }
       default -> message;
     };
+  }
+
+  private static EngineMessage.Vote forgeVote(EngineMessage.Vote vote) {
+    return new EngineMessage.Vote(vote.statement(), AggregateSignature.NONE.signature());
   }
 }

@@ -18,11 +18,11 @@ import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.ordering.RegionCollector;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -88,10 +88,10 @@ final class LeaderLink {
     this.leader = engine.getLeader();
     this.groupHub = new GroupHub(clock, outbox, epoch, this::sendReport);
     this.commitsInstructions = commitsInstructions;
-    this.collectorsByRegion = RegionCollector.selectCollectors(epoch, view);
+    this.collectorsByRegion = RegionCollector.selectCollectors(epoch, epoch.getValidators(), view);
     this.collector =
         collectorsByRegion.containsValue(outbox.getSelf())
-            ? new RegionCollector(clock, epoch, view, outbox.getSelf())
+            ? new RegionCollector(clock, epoch, epoch.getValidators(), view, outbox.getSelf())
             : null;
 
     this.leaderSilence = new Deadline(clock);
@@ -162,10 +162,8 @@ final class LeaderLink {
     copyToCollectors(report.votes());
   }
 
-  /** A replica that is short of CPU saves these messages. */
   void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
-    if (clock.getQueueDelayUs() < StepClock.BUSY_QUEUE_DELAY_US
-        && !Parameters.isPackedInterval(epoch.getParameters().blockIntervalMs())
+    if (RegionCollector.areCopiesAffordable(clock, epoch)
         && votes.values().stream()
             .map(EngineMessage.Vote::statement)
             .anyMatch(commitsInstructions)) {

@@ -1,21 +1,21 @@
 package org.zinnia.tierlog.ordering.block;
 
-import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
-import java.util.BitSet;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -55,8 +55,7 @@ class BlockProcessorTest {
             new Block(cut, checkpoint, seedSignature));
     inbox.add(boundary, BlockInbox.Source.PULL);
 
-    createProcessor()
-        .validateBlocks(isCertified ? boundary.getRef() : parent.ref());
+    createProcessor().validateBlocks(isCertified ? boundary.getRef() : parent.ref());
 
     assertThat(chain.holds(boundary.getRef())).isEqualTo(isCertified);
   }
@@ -69,11 +68,20 @@ class BlockProcessorTest {
     List<LaneTip> cut = BlockRules.repeatCut(parent);
     Checkpoint checkpoint =
         rules.createCheckpoint(
-            parent, View.FIRST, chain.sequence(parent, cut), 0, 0, parent.checkpoint().stateDigest(), null, null);
+            parent,
+            View.FIRST,
+            chain.sequence(parent, cut),
+            0,
+            0,
+            parent.checkpoint().stateDigest(),
+            null,
+            null);
     QuorumCertificate forged =
         new QuorumCertificate(
-            new VoteStatement(epoch.getValidators().getEngine(), new View(9, 0), parent.ref(), null),
-            new AggregateSignature(BitSet.valueOf(new long[] {0b1111}), AggregateSignature.NONE.signature()));
+            new VoteStatement(
+                epoch.getValidators().getEngine(), new View(9, 0), parent.ref(), null),
+            new AggregateSignature(
+                BitSet.valueOf(new long[] {0b1111}), AggregateSignature.NONE.signature()));
     Proposal ancestor =
         new Proposal(
             View.FIRST,
@@ -88,18 +96,17 @@ class BlockProcessorTest {
     assertThat(chain.holds(ancestor.getRef())).isEqualTo(!isForged);
   }
 
-
   private BlockProcessor createProcessor() {
- return new BlockProcessor(
-            fixture.clock,
-            fixture.store,
-            fixture.diskTrust,
-            fixture.misbehavior,
-            epoch,
-            fixture.lanes,
-            chain,
-            inbox,
-            rules,
-            new ExecutedStates());
-}
+    return new BlockProcessor(
+        fixture.clock,
+        fixture.store,
+        fixture.diskTrust,
+        fixture.misbehavior,
+        epoch,
+        fixture.lanes,
+        chain,
+        inbox,
+        rules,
+        new ExecutedStates());
+  }
 }

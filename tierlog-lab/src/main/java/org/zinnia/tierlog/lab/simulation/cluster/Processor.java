@@ -29,7 +29,8 @@ public final class Processor {
   private final double bytesPerUs;
   private final Usage usage = new Usage();
 
-  private final LoadMeter queueMeter = new LoadMeter();
+  private long sampledMs;
+  private long sampledBusyUs;
   private int queueDelayUs;
 
   Processor(Scheduler scheduler, double megabytesPerS) {
@@ -49,26 +50,16 @@ public final class Processor {
 
   /** Returns the mean wait for a core at the recent load, by Sakasegawa's formula for M/M/c. */
   int estimateQueueDelayUs() {
-    if (scheduler.getNowMs() - queueMeter.lastMs >= QUEUE_DELAY_PERIOD_MS) {
-      double load = Math.min(99, queueMeter.measurePercent(this)) / 100.0;
+    long elapsedMs = scheduler.getNowMs() - sampledMs;
+    if (elapsedMs >= QUEUE_DELAY_PERIOD_MS) {
+      long busyUs = usage.getCount(Usage.Counter.BUSY_US) - sampledBusyUs;
+      sampledMs += elapsedMs;
+      sampledBusyUs += busyUs;
+      double load = Math.min(0.99, busyUs / 1000.0 / elapsedMs);
       double waitProbability = StrictMath.pow(load, Math.sqrt(2.0 * (CORE_COUNT + 1)) - 1);
       queueDelayUs = (int) (TIME_SLICE_US * waitProbability / (CORE_COUNT * (1 - load)));
     }
     return queueDelayUs;
-  }
-
-  /** Measures the load of one processor between its own calls. */
-  static final class LoadMeter {
-    private long lastMs;
-    private long lastBusyUs;
-
-    int measurePercent(Processor processor) {
-      long busyUs = processor.usage.getCount(Usage.Counter.BUSY_US) - lastBusyUs;
-      long elapsedMs = processor.scheduler.getNowMs() - lastMs;
-      lastMs += elapsedMs;
-      lastBusyUs += busyUs;
-      return (int) Math.min(100, busyUs / 10 / Math.max(1, elapsedMs));
-    }
   }
 
   long getBacklogMs() {

@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.ordering.block;
+package org.zinnia.tierlog.ordering;
 
 import java.util.BitSet;
 import java.util.Comparator;
@@ -17,23 +17,24 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /**
- * Forms tier 2's certificates in a region other than the leader's, from copies of the votes. The
- * region then commits when the leader does, and not one wide-area hop later.
+ * Forms an engine's certificates in a region other than the leader's, from copies of the votes. The
+ * region then has each one when the leader does, and not one wide-area hop later.
  *
  * <p>Nothing depends on a collector: the leader's own certificate follows in any case. So it is
  * never replaced, and it searches for no invalid vote.
  */
-final class RegionCollector {
+public final class RegionCollector {
   /** Bounds the copies of a vote. The largest regions come first. */
   private static final int MAX_COLLECTORS = 6;
 
-  /** A subscriber is forgotten after this many blocks without a vote from it. */
-  private static final int SUBSCRIPTION_BLOCKS = 64;
+  /** A subscriber is forgotten after this many proposals without a vote from it. */
+  private static final int SUBSCRIPTION_HEIGHTS = 64;
 
   private static final int MAX_HEIGHT_AHEAD = 2 * EngineConfig.PIPELINE_DEPTH;
 
@@ -54,22 +55,30 @@ final class RegionCollector {
     final Map<VoteStatement, Map<Integer, Bytes>> signatures = new HashMap<>();
   }
 
-  RegionCollector(StepClock clock, Epoch epoch, View view, int self) {
+  public RegionCollector(
+      StepClock clock, Epoch epoch, ValidatorSet validators, View view, int self) {
     this.epoch = epoch;
-    this.validators = epoch.getValidators();
+    this.validators = validators;
     this.view = view;
     this.self = self;
     this.backoffEnd = new Deadline(clock);
   }
 
+  /** Returns whether this replica has the CPU time to send copies of votes. */
+  public static boolean areCopiesAffordable(StepClock clock, Epoch epoch) {
+    return clock.getQueueDelayUs() < StepClock.BUSY_QUEUE_DELAY_US
+        && !Parameters.isPackedInterval(epoch.getParameters().blockIntervalMs());
+  }
+
   /** Returns the collectors of {@code view}, by region. */
-  static Map<String, Integer> selectCollectors(Epoch epoch, View view) {
+  public static Map<String, Integer> selectCollectors(
+      Epoch epoch, ValidatorSet validators, View view) {
     Map<String, List<Integer>> regions =
-        epoch.getValidators().getMembers().stream()
+        validators.getMembers().stream()
             .collect(
                 Collectors.groupingBy(
                     member -> epoch.getMember(member).region(), TreeMap::new, Collectors.toList()));
-    regions.remove(epoch.getMember(epoch.getValidators().getLeader(view)).region());
+    regions.remove(epoch.getMember(validators.getLeader(view)).region());
     long offset = epoch.getNumber() + view.round();
     Map<String, Integer> collectors = new TreeMap<>();
     regions.entrySet().stream()
@@ -89,7 +98,7 @@ final class RegionCollector {
    *
    * @param highest the highest certificate that this replica has
    */
-  @Nullable QuorumCertificate addVote(
+  public @Nullable QuorumCertificate addVote(
       int sender, int member, EngineMessage.Vote vote, QuorumCertificate highest) {
     VoteStatement statement = vote.statement();
     long height = statement.proposal().height();
@@ -119,8 +128,8 @@ final class RegionCollector {
   }
 
   /** Returns the replicas of this region to which a certificate of {@code height} goes. */
-  List<Integer> listSubscribers(long height) {
-    subscribers.values().removeIf(votedHeight -> votedHeight < height - SUBSCRIPTION_BLOCKS);
+  public List<Integer> listSubscribers(long height) {
+    subscribers.values().removeIf(votedHeight -> votedHeight < height - SUBSCRIPTION_HEIGHTS);
     return List.copyOf(subscribers.keySet());
   }
 
