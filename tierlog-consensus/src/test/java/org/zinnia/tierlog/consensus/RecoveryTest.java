@@ -3,6 +3,7 @@ package org.zinnia.tierlog.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -16,6 +17,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
@@ -289,6 +291,28 @@ class RecoveryTest {
 
     assertThat(fixture.host.isDiskTrusted).isFalse();
     assertThat(fixture.engine.isActive()).isFalse();
+  }
+
+  /** Bug 521: locking on that certificate skipped the change of the leader. */
+  @Test
+  void followsTheLeaderOfALaterViewWhoseCertificateHasAForgottenOwnVote() {
+    View view =
+        Stream.of(new View(1, 0), new View(2, 0))
+            .filter(later -> fixture.validators.getLeader(later) != leader)
+            .findFirst()
+            .orElseThrow();
+    ProposalRef ref = fixture.createProposal(View.FIRST, fixture.genesis).proposal().getRef();
+    VoteStatement statement = new VoteStatement(fixture.validators.getEngine(), view, ref, null);
+    List<Integer> signers = List.of(fixture.self, leader, fixture.others.getLast());
+
+    fixture.deliver(
+        leader,
+        new Heartbeat(
+            new QuorumCertificate(
+                statement, fixture.cluster.signAll(fixture.validators, statement, signers))));
+
+    assertThat(fixture.host.isDiskTrusted).isFalse();
+    assertThat(fixture.engine.getLeader()).isEqualTo(fixture.validators.getLeader(view));
   }
 
   /** Bug 160: the three lost disks were a quorum, and may have voted in any round. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination;
 
+import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -335,6 +336,13 @@ public final class MemoryStore implements ReplicaStore {
 
   @Override
   public RetentionStore getRetention() {
-    throw new UnsupportedOperationException();
+    return Reflection.newProxy(
+        RetentionStore.class,
+        (_, method, _) ->
+            switch (method.getName()) {
+              case "findHorizon" -> null;
+              case "isBaseDamaged" -> false;
+              default -> throw new UnsupportedOperationException(method.getName());
+            });
   }
 }
