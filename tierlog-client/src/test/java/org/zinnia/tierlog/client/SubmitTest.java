@@ -70,6 +70,22 @@ class SubmitTest extends ClientTestBase {
         .hasMessageContaining("expected none");
   }
 
+  /** Bug 540. */
+  @Test
+  void bundleOfAGenerationThatHasNotStartedFailsUnsent() throws Exception {
+    TierlogClient client = newClient().setStreams(0, 0).connect().get();
+    RetryToken token = new RetryToken(new InstructionId(0, 300, 0), 1);
+
+    assertThatThrownBy(client.submitBundle(token, List.of(Bytes.EMPTY)).getFirst()::get)
+        .hasCauseInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("writer generation");
+    assertThat(cluster.countArrivals()).isZero();
+
+    cluster.commitBundle("0:511:0", "start");
+    assertThat(client.submitBundle(token, List.of(Bytes.EMPTY)).getFirst().get().getId())
+        .isEqualTo(token.id());
+  }
+
   @Test
   void oneStreamIsBatchedAndOrderedAsSubmitted() throws Exception {
     TierlogClient client = connectFifoClient();
