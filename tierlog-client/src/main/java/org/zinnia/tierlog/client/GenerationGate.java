@@ -1,9 +1,10 @@
 package org.zinnia.tierlog.client;
-import java.util.concurrent.CompletableFuture;
+
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.log.StreamId;
-import org.zinnia.tierlog.protocol.Checks;
 
 /**
  * Holds back bundles of a gateway's payment streams until their writer generation is proven to have
@@ -24,7 +25,9 @@ final class GenerationGate {
     this.reader = reader;
   }
 
-  /** Runs {@code sender} for the bundle that starts at {@code firstToken}, or fails without that. */
+  /**
+   * Runs {@code sender} for the bundle that starts at {@code firstToken}, or fails without that.
+   */
   CompletableFuture<Void> admitBundle(RetryToken firstToken, Runnable sender) {
     int stream = firstToken.id().stream();
     if (!StreamId.isGatewayStream(stream)
@@ -71,7 +74,10 @@ final class GenerationGate {
             sequences -> {
               startedGeneration = sequences.getFirst();
               Checks.checkRange(
-                  "writer id on a gateway stream, which is a writer generation,", generation, 0, startedGeneration);
+                  "writer id on a gateway stream, which is a writer generation,",
+                  generation,
+                  0,
+                  startedGeneration);
             });
   }
 }

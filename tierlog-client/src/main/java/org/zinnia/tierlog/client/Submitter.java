@@ -122,7 +122,8 @@ final class Submitter implements SubmitTransport {
   private static SubmitTransport.Health getHealth(GetStatusResponse status) {
     return new SubmitTransport.Health(
         getLogState(status),
-        WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).timestampMs());
+        WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).timestampMs(),
+        status.getRecentlyDeposed());
   }
 
   private static SubmitTransport.LogState getLogState(GetStatusResponse status) {

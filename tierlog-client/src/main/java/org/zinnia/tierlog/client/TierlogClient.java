@@ -58,7 +58,7 @@ public final class TierlogClient implements AutoCloseable {
   private final ClusterAccess cluster;
   private final LogReader reader;
   private final Submitters submitters;
- private final GenerationGate generations;
+  private final GenerationGate generations;
   private final Batcher batcher;
   private final Set<LogFollower> followers = ConcurrentHashMap.newKeySet();
   private final Set<GovernanceSubmitter> governanceSubmitters = ConcurrentHashMap.newKeySet();
@@ -75,7 +75,7 @@ public final class TierlogClient implements AutoCloseable {
     this.readTimeoutMs = readTimeoutMs;
     this.reader = new LogReader(cluster, readTimeoutMs);
     this.submitters = new Submitters(cluster);
- this.generations = new GenerationGate(cluster, reader);
+    this.generations = new GenerationGate(cluster, reader);
     this.batcher =
         new Batcher(
             cluster,
@@ -169,7 +169,8 @@ public final class TierlogClient implements AutoCloseable {
    * it with {@link RevokedException}.
    *
    * <p>On a gateway's payment streams, the token's writer id must be the current writer generation.
-   * One that has not started fails with {@link IllegalArgumentException}, and nothing is signed. One that has ended is resent until {@link #cancelBundles}.
+   * One that has not started fails with {@link IllegalArgumentException}, and nothing is signed.
+   * One that has ended is resent until {@link #cancelBundles}.
    */
   public List<CompletableFuture<Receipt>> submitBundle(
       RetryToken firstToken, List<Bytes> instructions) {
@@ -191,12 +192,20 @@ public final class TierlogClient implements AutoCloseable {
         Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
     var _ =
         runOnLoop(
-                () -> generations.admitBundle(firstToken, () -> {
- submitters.sendCallersBundle(
-                      new PendingBundle(
-                          cluster, firstToken, term, copies, receipts, PendingBundle.Owner.CALLER));
- var _ = receipts.getLast().thenAccept(generations::onReceipt);
- }))
+                () ->
+                    generations.admitBundle(
+                        firstToken,
+                        () -> {
+                          submitters.sendCallersBundle(
+                              new PendingBundle(
+                                  cluster,
+                                  firstToken,
+                                  term,
+                                  copies,
+                                  receipts,
+                                  PendingBundle.Owner.CALLER));
+                          var _ = receipts.getLast().thenAccept(generations::onReceipt);
+                        }))
             .exceptionally(
                 error -> {
                   receipts.forEach(receipt -> receipt.completeExceptionally(error));
@@ -215,8 +224,8 @@ public final class TierlogClient implements AutoCloseable {
     return runOnLoop(
         () -> {
           Checks.checkState(streams.isEmpty(), "the client has streams %s, expected none", streams);
- generations.cancelBundles();
- submitters.close();
+          generations.cancelBundles();
+          submitters.close();
           return CompletableFuture.allOf();
         });
   }
@@ -581,8 +590,8 @@ public final class TierlogClient implements AutoCloseable {
               cluster.close();
               reader.close();
               governanceSubmitters.forEach(GovernanceSubmitter::close);
- generations.cancelBundles();
- submitters.close();
+              generations.cancelBundles();
+              submitters.close();
             });
   }
 

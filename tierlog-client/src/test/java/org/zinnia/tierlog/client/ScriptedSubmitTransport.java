@@ -23,6 +23,7 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   final List<Integer> entryReplicas = new ArrayList<>();
   final Set<Integer> silentReplicas = new HashSet<>();
 
+  final Set<Integer> deposedReplicas = new HashSet<>();
   final SubmitFailover<TestBundle> failover;
   long ownLagMs;
   int failoverCount;
@@ -144,7 +145,10 @@ final class ScriptedSubmitTransport implements SubmitTransport {
         ROUND_TRIP_MS,
         () ->
             onHealthy.accept(
-                new SubmitTransport.Health(logState, nowMs - (replica == 0 ? ownLagMs : 0))));
+                new SubmitTransport.Health(
+                    logState,
+                    nowMs - (replica == 0 ? ownLagMs : 0),
+                    deposedReplicas.contains(replica))));
   }
 
   @Override

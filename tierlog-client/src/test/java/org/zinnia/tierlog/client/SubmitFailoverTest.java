@@ -206,6 +206,19 @@ class SubmitFailoverTest {
     assertThat(transport.entryReplicas).hasSize(2);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void lateReplicaThatWasDeposedIsLeftForOneThatWasNot(LogState state) {
+    offerLoad(5000, 100);
+    List<Integer> replicas = ranking.rankReplicas(0);
+    transport.logState = state;
+    transport.deposedReplicas.addAll(replicas.subList(0, 3));
+    transport.resultDelayMs = callIndex -> callIndex == 0 ? TIMEOUT_MS + 300 : 500;
+    offerLoad(30_000, 100);
+
+    assertThat(transport.entryReplicas).containsExactly(0, replicas.get(3));
+  }
+
   @Test
   void replicaWhoseResultsAreAllLateIsLeft() {
     offerLoad(5000, 100);

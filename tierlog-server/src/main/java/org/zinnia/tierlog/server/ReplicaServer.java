@@ -346,7 +346,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   private static Epoch readFirstEpoch(ReplicaConfig config) throws IOException {
-    return Epoch.createFirst(GenesisFile.read(config.genesisFile()), Crypto.createNative().withSignatureCache());
+    return Epoch.createFirst(
+        GenesisFile.read(config.genesisFile()), Crypto.createNative().withSignatureCache());
   }
 
   private static void updateEndpoints(

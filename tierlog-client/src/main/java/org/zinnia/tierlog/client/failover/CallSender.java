@@ -18,6 +18,9 @@ final class CallSender {
   /** Silence is counted in pings, so that a pause of the client itself adds at most one. */
   private static final int MAX_UNANSWERED_PINGS = 3;
 
+  /** Several blocks, so that the age of the last ping does not count as lag. */
+  private static final int MAX_LAG_MS = 500;
+
   private static final class StreamQueue {
     final NavigableMap<Long, QueuedBundle> unsent = new TreeMap<>();
     long unansweredCost;
@@ -36,7 +39,7 @@ final class CallSender {
   private long creditLimit;
   private boolean hasResponded;
   private int unansweredPingCount;
-  private long blockTimeMs = Long.MAX_VALUE;
+  private SubmitTransport.@Nullable Health lastHealth;
 
   CallSender(SubmitTransport transport, int replica) {
     this.transport = transport;
@@ -56,9 +59,12 @@ final class CallSender {
     return transport.getNowMs() - openedMs;
   }
 
-  /** Returns the timestamp of the replica's last block, or the greatest value before any ping. */
-  long getBlockTimeMs() {
-    return blockTimeMs;
+  /** Returns whether the replica's own status shows it to be slower than {@code candidate}. */
+  boolean isSlowerThan(SubmitTransport.Health candidate) {
+    return lastHealth != null
+        && ((lastHealth.isRecentlyDeposed() && !candidate.isRecentlyDeposed())
+            || (candidate.logState() != SubmitTransport.LogState.STALLED
+                && candidate.blockTimeMs() - MAX_LAG_MS > lastHealth.blockTimeMs()));
   }
 
   boolean hasResponded() {
@@ -75,7 +81,7 @@ final class CallSender {
         getReplica(),
         health -> {
           unansweredPingCount = 0;
-          blockTimeMs = health.blockTimeMs();
+          lastHealth = health;
         });
   }
 

@@ -11,15 +11,12 @@ final class HedgePolicy {
   /** Lanes serve members in turn, so an overloaded log gives some result in this many timeouts. */
   private static final int OVERLOAD_TIMEOUT_FACTOR = 2;
 
-  /** Several blocks, so that the age of the last ping does not count as lag. */
-  private static final int MAX_LAG_MS = 500;
-
   /** More hedges than this without a result suggest that the client's own link is slow. */
   private static final int MAX_QUICK_HEDGES = 3;
 
   private static final int MAX_TRIAL_DOUBLINGS = 7;
 
-  /** The budget gains one hedge in this many timeouts, and may owe one. */
+  /** The budget gains one hedge in this many timeouts. It holds two, and may owe one. */
   private static final int TIMEOUTS_PER_HEDGE = 32;
 
   private final long timeoutMs;
@@ -55,7 +52,7 @@ final class HedgePolicy {
                 /* maxBackoffMs= */ 4 * timeoutMs,
                 /* failureHistoryMs= */ 0,
                 /* retryRatio= */ 1.0 / TIMEOUTS_PER_HEDGE,
-                /* maxRetryBudget= */ timeoutMs));
+                /* maxRetryBudget= */ 2 * timeoutMs));
   }
 
   /** Half a timeout lets a correct entry replica try a second lane first. */
@@ -74,20 +71,16 @@ final class HedgePolicy {
   }
 
   /**
-   * Returns whether the state of the whole log explains the delay at {@code current}. Only the
-   * candidate's word counts, since the replica in use could excuse its own censorship.
+   * Returns whether {@code candidate} may do better than {@code current}. Only the candidate's
+   * report of the log counts, since the replica in use could excuse its own censorship.
    */
-  boolean isExplained(Delay delay, CallSender current, SubmitTransport.Health candidate) {
-    return switch (candidate.logState()) {
-      case NORMAL -> false;
-      case OVERLOADED ->
-          delay.idleMs() < OVERLOAD_TIMEOUT_FACTOR * timeoutMs && !isLagging(current, candidate);
-      case STALLED -> true;
-    };
-  }
-
-  boolean isLagging(CallSender current, SubmitTransport.Health candidate) {
-    return candidate.blockTimeMs() - MAX_LAG_MS > current.getBlockTimeMs();
+  boolean isPromising(SubmitTransport.Health candidate, CallSender current, Delay delay) {
+    boolean isBusy =
+        candidate.logState() == SubmitTransport.LogState.OVERLOADED
+            || candidate.isRecentlyDeposed();
+    return current.isSlowerThan(candidate)
+        || (candidate.logState() != SubmitTransport.LogState.STALLED
+            && (!isBusy || delay.idleMs() >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
   }
 
   void onTimeElapsed(long elapsedMs) {
@@ -108,10 +101,14 @@ final class HedgePolicy {
    * whether another one has just done the same; a single one may have coincided with the end of a
    * fault.
    */
-  boolean onHedgeSucceeded(CallSender entry, long nowMs) {
+  boolean onHedgeSucceeded(CallSender entry, CallSender hedge, long nowMs) {
+    replicas.depositRetryBudget(TIMEOUTS_PER_HEDGE * timeoutMs);
+    if (hedge.getAgeMs() < getUsualLatencyMs(entry) / 4) {
+      // The hedge cannot have caused a result yet.
+      return false;
+    }
     boolean isRepeated = replicas.isInBackoff(entry.getReplica(), nowMs);
     replicas.recordFailure(entry.getReplica(), nowMs);
-    replicas.depositRetryBudget(TIMEOUTS_PER_HEDGE * timeoutMs);
     return isRepeated;
   }
 

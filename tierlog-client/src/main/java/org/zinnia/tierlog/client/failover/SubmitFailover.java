@@ -40,7 +40,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private enum HedgeCause {
     /** Silence or lateness that any short fault can cause. */
     DELAY,
-    /** The entry replica gave no result for a timeout, or lags behind the log. */
+    /** The entry replica gave no result for a timeout, or its status shows that it is slow. */
     ENTRY_FAULT,
     /** The former entry replica, which stays in use until the preferred one has granted credit. */
     RETURN
@@ -65,6 +65,9 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private @Nullable CallSender hedge;
 
   private HedgeCause hedgeCause = HedgeCause.DELAY;
+
+  /** The age of the oldest bundle when the hedge started. */
+  private long hedgeStartDelayMs;
 
   private ProbeRounds rounds;
   private long nextRoundMs = Long.MIN_VALUE;
@@ -219,7 +222,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
     boolean isBetter = isHedgeAhead || hedgeCause == HedgeCause.ENTRY_FAULT || current.isSilent();
     if (isBetter || bundles.isEmpty() || !policy.isLate(current, measureDelay())) {
-      boolean isRepeated = policy.onHedgeSucceeded(current, transport.getNowMs());
+      boolean isRepeated = policy.onHedgeSucceeded(current, rival, transport.getNowMs());
       if (isBetter || isRepeated) {
         transport.reportStall(current.getReplica());
         current.getCall().stopSending();
@@ -274,7 +277,11 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
     HedgePolicy.Delay delay = measureDelay();
     if (hedge != null) {
-      return policy.isStarved(delay) && hedge.getAgeMs() >= policy.getTrialMs(entry);
+      return hedge.getAgeMs() >= policy.getTrialMs(entry)
+          && (policy.isStarved(delay)
+              || (hedgeCause != HedgeCause.RETURN
+                  && delay.oldestMs() > hedgeStartDelayMs
+                  && policy.hasBudget()));
     }
     return entry.isSilent()
         || (entry.getAgeMs() >= policy.getTrialMs(entry)
@@ -309,14 +316,15 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       return;
     }
     HedgePolicy.Delay delay = measureDelay();
-    if (isUnreachable() || !policy.isExplained(delay, hedge == null ? entry : hedge, health)) {
+    if (isUnreachable() || policy.isPromising(health, hedge == null ? entry : hedge, delay)) {
       if (hedge != null) {
         transport.reportStall(hedge.getReplica());
         endHedge();
       }
       policy.onHedgeStarted();
+      hedgeStartDelayMs = delay.oldestMs();
       hedgeCause =
-          policy.isStarved(delay) || (!entry.isSilent() && policy.isLagging(entry, health))
+          policy.isStarved(delay) || (!entry.isSilent() && entry.isSlowerThan(health))
               ? HedgeCause.ENTRY_FAULT
               : HedgeCause.DELAY;
       hedge = openSender(replica);
@@ -337,6 +345,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     if (entry == null
         || followsOutage
         || (health.logState() == SubmitTransport.LogState.NORMAL
+            && !health.isRecentlyDeposed()
             && ++healthyReturnProbeCount >= requiredCount)) {
       moveToPreferred();
     }

@@ -15,8 +15,9 @@ public interface SubmitTransport {
    * The unproven status of a replica that serves clients.
    *
    * @param blockTimeMs the timestamp of its last committed block
+   * @param isRecentlyDeposed whether it has just been too slow as a leader
    */
-  record Health(LogState logState, long blockTimeMs) {}
+  record Health(LogState logState, long blockTimeMs, boolean isRecentlyDeposed) {}
 
   /** One Submit call. */
   interface Call {

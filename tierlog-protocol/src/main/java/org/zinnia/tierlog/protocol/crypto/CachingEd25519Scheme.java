@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.crypto;
-import org.zinnia.tierlog.protocol.codec.Encoder;
+
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
  * Verifies each recent signature once. A replica sees a bundle again in the batch that answers its

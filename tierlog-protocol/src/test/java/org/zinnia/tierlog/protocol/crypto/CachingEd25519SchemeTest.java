@@ -1,9 +1,11 @@
 package org.zinnia.tierlog.protocol.crypto;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static org.zinnia.tierlog.protocol.codec.CodecAssertions.flipBit;
-import org.zinnia.tierlog.protocol.codec.Encoder;
+
+import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 class CachingEd25519SchemeTest implements Ed25519Scheme {
   private static final Ed25519Scheme NATIVE = new NativeEd25519Scheme();

@@ -256,6 +256,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
             .addAllLaneOrderedBytes(status.laneOrderedBytes())
             .addAllSuspendedLanes(status.suspendedLanes())
             .addAllStalledLanes(status.stalledLanes())
+            .setRecentlyDeposed(status.isRecentlyDeposed())
             .setLogStalled(status.logCondition() == LogCondition.STALLED)
             .setLogOverloaded(status.logCondition() == LogCondition.OVERLOADED)
             .setCheckpoint(WireBytes.encodeField(status.checkpoint()))

@@ -93,7 +93,8 @@ final class SimulatedSubmitter implements SubmitTransport {
   private static SubmitTransport.Health getHealth(ReplicaStatus status) {
     return new SubmitTransport.Health(
         SubmitTransport.LogState.valueOf(status.logCondition().name()),
-        status.checkpoint().timestampMs());
+        status.checkpoint().timestampMs(),
+        status.isRecentlyDeposed());
   }
 
   private void fetchActiveStatus(int replica, Consumer<ReplicaStatus> onActive) {
