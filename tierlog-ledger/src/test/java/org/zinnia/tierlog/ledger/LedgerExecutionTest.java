@@ -7,6 +7,7 @@ import static org.zinnia.tierlog.ledger.LedgerCluster.readProvenBalance;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -87,6 +88,21 @@ class LedgerExecutionTest {
             log.getStore().readBlock(4).proposal().getRef(),
             log.getStore().readBlock(8).proposal().getRef());
     assertThat(executor.getCertifiedState()).isNull();
+  }
+
+  @Test
+  void largeBlocksShareASummaryWhileTheirStatesAreUncertified() {
+    Bytes[] payments = Collections.nCopies(1000, PAYMENT).toArray(Bytes[]::new);
+    for (int index = 0; index < 20; index++) {
+      Bundle bundle = CLUSTER.signBundle(0, (long) index * payments.length, payments);
+      log.commitBlock(List.of(bundle), summaries.isEmpty() ? null : summaries.getFirst(), true);
+      executeAllBlocks();
+    }
+    orderPayments(8, false);
+
+    assertThat(summaries)
+        .map(summary -> summary.block().height())
+        .containsExactly(12L, 16L, 24L, 28L);
   }
 
   @Test

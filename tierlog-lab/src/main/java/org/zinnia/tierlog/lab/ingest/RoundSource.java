@@ -50,10 +50,15 @@ final class RoundSource implements AutoCloseable {
       factories.add(new BatchFactory(epoch, lane, options, clientSigners));
     }
     Parameters parameters = epoch.getParameters();
-    batchesPerRound = Math.max(1, parameters.blockIntervalMs() / parameters.laneIntervalMs());
+    // Leaders without a queue propose about twice in each configured interval.
+    int roundMs =
+        options.ratePerS() == null
+            ? parameters.blockIntervalMs()
+            : parameters.blockIntervalMs() / 2;
+    batchesPerRound = Math.max(1, roundMs / parameters.laneIntervalMs());
     double bundlesPerRound =
         Objects.requireNonNullElse(options.ratePerS(), UNPACED_RATE_PER_S)
-            * (parameters.blockIntervalMs() / 1000.0)
+            * (roundMs / 1000.0)
             / options.bundleInstructions();
     int maxBatchBytes =
         Math.min(Limits.MAX_BATCH_BYTES, parameters.laneWindowBytes() / ROUNDS_PER_LANE_WINDOW)

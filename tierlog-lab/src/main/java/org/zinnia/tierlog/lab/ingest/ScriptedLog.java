@@ -32,7 +32,6 @@ import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
-import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /**
@@ -152,7 +151,7 @@ final class ScriptedLog {
             bodies.stream()
                 .flatMap(body -> body.getBundles().stream())
                 .forEach(bundle -> visitor.accept(runs.next().run(), bundle.getBundle())));
-    if (height % StateSummary.INTERVAL_BLOCKS == 0) {
+    if (execution.isSummaryDue(height)) {
       stateDigests.put(height, execution.computeSummary(block.getRef()).computeDigest());
     }
   }

@@ -17,7 +17,7 @@ public final class ExecutedStates {
   private long executedHeight;
   private long certifiedHeight;
 
-  /** The height of the last snapshot that execution continued from. */
+  /** The height after the last gap between summaries, which may be that of a snapshot. */
   private long resumedHeight;
 
   private long firstSkippedHeight;
@@ -65,7 +65,8 @@ public final class ExecutedStates {
    * snapshot cannot be judged, and need not be: it is committed, or on a branch that has lost.
    */
   boolean hasExecuted(long height) {
-    return resumedHeight <= height && height <= executedHeight;
+    return digestsByHeight.containsKey(height)
+        || (resumedHeight <= height && height <= executedHeight);
   }
 
   @Nullable Hash getDigest(long height) {

@@ -18,6 +18,14 @@ class ExecutedStatesTest {
         .containsExactly(20L, 24L);
   }
 
+  @Test
+  void aComputedStateStaysUsableAfterAGap() {
+    ExecutedStates states = new ExecutedStates();
+    LongStream.of(12, 24).forEach(height -> states.add(createSummary(height)));
+
+    assertThat(states.hasExecuted(12)).isTrue();
+  }
+
   private static StateSummary createSummary(long height) {
     return new StateSummary(
         new ProposalRef(height, Hash.ZERO), 0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO);
