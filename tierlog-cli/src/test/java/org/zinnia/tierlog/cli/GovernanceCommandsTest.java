@@ -47,6 +47,7 @@ import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.config.StagedBuild;
 
 /** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
@@ -388,6 +389,23 @@ class GovernanceCommandsTest {
     assertThat(cluster.runGovernance("show", "").err()).contains("pass --bootstrap");
     assertThat(cluster.runGovernance("show", "--bootstrap " + last).assertSuccess().out())
         .contains("configuration 4");
+  }
+
+  @Test
+  void aRotationWaitsForTheNewKeysIfTheQuorumNeedsTheirReplica() throws Exception {
+    Path otherKeys = directory.resolve("other-keys");
+    CommandResult.runCommand(
+            "keygen --from %s --dir %s --rotate replica", cluster.getKeyDirectory(0), otherKeys)
+        .assertSuccess();
+    cluster.stopReplica(3);
+    Path proposal = cluster.propose("--update-member 0=" + otherKeys + "/member.json");
+    String signatures = cluster.sign(proposal, List.of(0, 1, 2));
+
+    assertThat(cluster.submit(1, proposal, signatures + " --timeout-s 5").err())
+        .contains("members [0, 3]", "lack their new keys");
+
+    Files.move(otherKeys, ReplicaKeyring.resolveNextDirectory(cluster.getKeyDirectory(0)));
+    cluster.submit(1, proposal, signatures).assertSuccess();
   }
 
   @Test

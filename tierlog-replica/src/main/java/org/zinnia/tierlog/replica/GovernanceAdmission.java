@@ -18,10 +18,10 @@ import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
- * Passes a client's governance record to tier 2 only if a quorum of the next configuration is up
- * and can run its protocol version and application. Members sign days ahead, so their signatures do
- * not show that. A new member is a learner and raises no quorum, so one member that stays silent
- * blocks no record.
+ * Passes a client's governance record to tier 2 only if a quorum of the next configuration is up,
+ * has its keys, and can run its protocol version and application. Members sign days ahead, so their
+ * signatures do not show that. A new member is a learner and raises no quorum, so one member that
+ * stays silent blocks no record.
  */
 final class GovernanceAdmission {
   /** {@code unreadyMembers} are the remaining voters that have not confirmed yet. */
@@ -68,9 +68,12 @@ final class GovernanceAdmission {
             remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),
             resultListener);
     deadline.restart(epoch.getParameters().blockTimeoutMs());
-    outbox.multicast(
-        remainingVoters,
-        new PeerMessage.ReadinessQuery(epoch.getNumber(), next.application().jarSha256()));
+    for (int voter : remainingVoters) {
+      outbox.send(
+          voter,
+          new PeerMessage.ReadinessQuery(
+              epoch.getNumber(), next.application().jarSha256(), next.getMember(voter)));
+    }
   }
 
   /** The caller has checked that this replica votes in the query's epoch. */
@@ -111,7 +114,13 @@ final class GovernanceAdmission {
         application == null || application.jarSha256() == null
             ? ""
             : " or have not installed " + application.formatJar();
+    String keyCause =
+        failed.report().record().proposal().changedMembers().stream()
+                .anyMatch(change -> failed.unreadyMembers().contains(change.id()))
+            ? " or lack their new keys in keys.next"
+            : "";
     return "the change could leave the log without a quorum: members %s are not active%s, expected at most %d such members"
-        .formatted(failed.unreadyMembers(), versionCause + jarCause, failed.maxUnreadyCount());
+        .formatted(
+            failed.unreadyMembers(), versionCause + jarCause + keyCause, failed.maxUnreadyCount());
   }
 }

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -471,8 +472,12 @@ public sealed interface PeerMessage extends Encodable {
   /** The signature of the sender's {@link Reply} for the checkpoint at {@code height}. */
   record ReplyDelivery(long height, Bytes signature) implements PeerMessage {}
 
-  /** Asks a replica to confirm that it votes in {@code epoch}. One that does not stays silent. */
-  record ReadinessQuery(long epoch, @Nullable Hash jarSha256) implements PeerMessage {}
+  /**
+   * Asks a replica to confirm that it votes in {@code epoch}, and has the jar and the keys of the
+   * next configuration. One that does not stays silent.
+   */
+  record ReadinessQuery(long epoch, @Nullable Hash jarSha256, Member nextDescription)
+      implements PeerMessage {}
 
   /**
    * Answers a {@link ReadinessQuery}. Nothing proves it.

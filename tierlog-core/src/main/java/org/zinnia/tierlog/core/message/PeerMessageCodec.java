@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -108,7 +109,10 @@ public final class PeerMessageCodec {
       case PeerMessage.MemberRecordReport m ->
           out.writeByte(MEMBER_RECORD_REPORT).write(m.engine()).write(m.record());
       case PeerMessage.ReadinessQuery m ->
-          out.writeByte(READINESS_QUERY).writeLong(m.epoch()).writeOptional(m.jarSha256());
+          out.writeByte(READINESS_QUERY)
+              .writeLong(m.epoch())
+              .writeOptional(m.jarSha256())
+              .write(m.nextDescription());
       case PeerMessage.ReadinessReply m ->
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
       case PeerMessage.ClockQuery m -> out.writeByte(CLOCK_QUERY).writeLong(m.sentAtMs());
@@ -209,7 +213,8 @@ public final class PeerMessageCodec {
       case MEMBER_RECORD_REPORT ->
           new PeerMessage.MemberRecordReport(EngineId.decode(in), MemberRecord.decode(in));
       case READINESS_QUERY ->
-          new PeerMessage.ReadinessQuery(in.readLong(), in.readOptional(Hash::decode));
+          new PeerMessage.ReadinessQuery(
+              in.readLong(), in.readOptional(Hash::decode), Member.decode(in));
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case CLOCK_QUERY -> new PeerMessage.ClockQuery(in.readLong());
       case CLOCK_REPLY -> new PeerMessage.ClockReply(in.readLong(), in.readLong());

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Member;
 
 /** A replica's identity, and its signing keys before and after each rotation. */
 public interface Keyring {
@@ -12,6 +13,11 @@ public interface Keyring {
    * only replays that configuration's epochs, and may return any others.
    */
   ReplicaKeys selectKeys(Configuration configuration);
+
+  /** Returns whether the replica could load the keys of {@code description}. */
+  default boolean hasKeys(Member description) {
+    return true;
+  }
 
   /** Returns the id of this process in {@code configuration}: {@link #member}, or its standby's. */
   default int getNodeId(Configuration configuration) {

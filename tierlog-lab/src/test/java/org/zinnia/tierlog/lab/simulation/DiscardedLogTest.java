@@ -178,6 +178,34 @@ class DiscardedLogTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 136: emptied disks count toward the quorum that announces no plan",
+      withExceptions = AssertionError.class)
+  void newDisksThatFormAQuorumWithAHolderDoNotCopyItsLog() {
+    assertThat(startNewDisksInQuorumWithHolder())
+        .allMatch(machine -> machine.getLog().getCommittedHeight() == 0);
+  }
+
+  @Test
+  void newDisksThatHaveCopiedADiscardedLogNeitherVoteNorAnswer() {
+    assertThat(startNewDisksInQuorumWithHolder())
+        .noneMatch(machine -> machine.getStatus().isActive());
+  }
+
+  private List<Machine> startNewDisksInQuorumWithHolder() {
+    startCluster(createLiarHooks(), false);
+    Runnable reconnectSurvivor = discardLog(0);
+    List<Machine> replaced = getHonestMachines().subList(0, 4);
+    replaced.forEach(Machine::wipeDisk);
+    Fixtures.partition(cluster, getHonestMachines().subList(4, 6));
+    reconnectSurvivor.run();
+    cluster.getScheduler().runFor(1000);
+    replaced.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(20_000);
+    return replaced;
+  }
+
+  @Test
   void aLiarThatShowsCertificatesWithoutBlocksDoesNotBlockAPlan() {
     startClusterWithWithholdingLiar();
     Runnable healPartition = restoreBackups(0);

@@ -121,6 +121,19 @@ public final class ReplicaKeyring implements Keyring {
     return loadCredentials(latest.getConfiguration());
   }
 
+  @Override
+  public synchronized boolean hasKeys(Member description) {
+    if (loaded.containsKey(description.listReplicaKeys())) {
+      return true;
+    }
+    try {
+      readCredentials(description);
+      return true;
+    } catch (IOException | IllegalArgumentException _) {
+      return false;
+    }
+  }
+
   private ReplicaCredentials readCredentials(Member description) throws IOException {
     try {
       return ReplicaCredentials.load(keyDirectory, member(), description, crypto);
