@@ -102,7 +102,7 @@ class LedgerExecutionTest {
 
     assertThat(summaries)
         .map(summary -> summary.block().height())
-        .containsExactly(12L, 16L, 24L, 28L);
+        .containsExactly(4L, 8L, 12L, 24L, 28L);
   }
 
   @Test
