@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.util.Objects;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -70,6 +71,9 @@ final class GatewayCommand implements Callable<Integer> {
       paramLabel = "DIR",
       description = "The directory of the key table, which is rebuilt from the log if it is lost.")
   Path dataDirectory;
+
+@Option(names = "--checkpoints", paramLabel = "DIR", description = "Holds copies of the key table if the log is pruned, best on another disk (default: in --data).")
+@Nullable Path checkpointDirectory;
 
   @Option(
       names = "--http",
@@ -190,7 +194,7 @@ final class GatewayCommand implements Callable<Integer> {
     return new GatewaySettings(
         client.member,
         instance,
-        dataDirectory,
+        dataDirectory, Objects.requireNonNullElse(checkpointDirectory, dataDirectory.resolve("checkpoints")),
         Duration.ofHours(retentionHours),
         Duration.ofSeconds(client.timeoutS),
         resolveAddress(httpAddress),

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import org.zinnia.tierlog.core.port.ChunkSink;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -47,7 +48,7 @@ record ReplicaBaseSource(TierlogClient client, int replica, EpochChain epochs) {
                     new BaseDownload(
                         horizon,
                         machine.createChunkCheck(
-                            horizon.base().summary().applicationDigest(), configuration)))));
+                            horizon.base().summary().applicationDigest(), configuration), ChunkSink.createInMemory()))));
   }
 
   private List<Bytes> fetchState(BaseDownload download) {
@@ -61,7 +62,7 @@ record ReplicaBaseSource(TierlogClient client, int replica, EpochChain epochs) {
           height);
       download.addPage(WireBytes.decodeField(page, BasePage::decode));
     }
-    return download.getChunks();
+    return download.finishChunks();
   }
 
   private ReadBaseSnapshotResponse fetchResponse(long height, long cursor) {

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.execution;
 
+import org.zinnia.tierlog.core.port.ChunkSink;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,12 +19,12 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 public final class BaseDownload {
   private final Horizon horizon;
   private final Consumer<Bytes> chunkCheck;
-  private final List<Bytes> chunks = new ArrayList<>();
+  private final ChunkSink sink; private int chunkCount; private @Nullable StateHeader header;
   private Encoder chunk = new Encoder();
   private long cursor;
 
   /** {@code chunkCheck} is a result of {@link StateTransfer#createChunkCheck}. */
-  public BaseDownload(Horizon horizon, Consumer<Bytes> chunkCheck) {
+  public BaseDownload(Horizon horizon, Consumer<Bytes> chunkCheck, ChunkSink sink) { this.sink = sink;
     this.horizon = horizon;
     this.chunkCheck = chunkCheck;
   }
@@ -37,27 +39,27 @@ public final class BaseDownload {
   }
 
   public boolean isComplete() {
-    return cursor == 0 && !chunks.isEmpty();
+    return cursor == 0 && chunkCount > 0;
   }
 
-  /** Returns the chunks that are complete. */
-  public List<Bytes> getChunks() {
-    return List.copyOf(chunks);
-  }
+  /** Returns null until the first chunk is complete. */
+public @Nullable StateHeader getHeader() { return header; }
+
+/** Returns all chunks, once the download is complete. */
+public List<Bytes> finishChunks() { return sink.finishChunks(); }
 
   /** Throws {@link IllegalArgumentException} or {@link DecodeException} for an invalid page. */
   public void addPage(BasePage page) throws DecodeException {
     Bytes bytes = chunk.writeFixedBytes(page.bytes()).toBytes();
     Checks.checkRange("chunk size in bytes", bytes.getLength(), 1, StateTransfer.MAX_CHUNK_BYTES);
-    Checks.checkRange("chunk count", chunks.size() + 1L, 1, StateTransfer.MAX_CHUNKS);
+    Checks.checkRange("chunk count", chunkCount + 1L, 1, StateTransfer.MAX_CHUNKS);
     cursor = page.nextCursor();
     if (page.endsChunk()) {
-      if (chunks.isEmpty()) {
-        var _ = new StateHeader(horizon.base().summary(), bytes);
+      if (chunkCount++ == 0) { header = new StateHeader(horizon.base().summary(), bytes);
       } else {
         chunkCheck.accept(bytes);
       }
-      chunks.add(bytes);
+      sink.appendChunk(bytes, page.laterChunkCount());
       chunk = new Encoder();
     }
   }

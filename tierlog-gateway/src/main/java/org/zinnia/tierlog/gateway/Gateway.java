@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
+import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
+import org.zinnia.tierlog.gateway.payment.CheckpointDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -58,7 +60,7 @@ public final class Gateway implements AutoCloseable {
               settings.dataDirectory().resolve("keys"),
               context.getGenesis().computeClusterId(),
               settings.member());
-      closeSteps.push(table::close);
+      closeSteps.push(table::close); CheckpointDirectory checkpointDirectory = new CheckpointDirectory(settings.checkpointDirectory(), context.getGenesis().computeClusterId(), settings.member());
       HttpListener http = new HttpListener(settings.httpAddress(), access, admission);
       closeSteps.push(http::close);
       httpPort = http.getPort();
@@ -85,7 +87,9 @@ public final class Gateway implements AutoCloseable {
                   LogProbe.computeTimeout(
                       identity.getConfiguration().computeEffectiveParameters()));
       closeSteps.push(probe::close);
-      KeyIndex keys = new KeyIndex(log, settings.member(), table, cipher, settings.retention());
+      KeyCheckpoints checkpoints = new KeyCheckpoints(log, settings.member(), table, checkpointDirectory);
+admission.getMetrics().registerCheckpoints(checkpoints::hasFailed);
+KeyIndex keys = new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
       WriterElection election =
           new WriterElection(
               log,

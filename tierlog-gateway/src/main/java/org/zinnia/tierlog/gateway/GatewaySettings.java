@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.Checks;
  * What a gateway is started with.
  *
  * @param instance the gateway's name in the logs of the member's gateways
+ * @param checkpointDirectory holds the copies of the key table that replace pruned records
  * @param retention how long a UUIDv7 key is answered, from the time that it states
  * @param requestTimeout how long a request waits for the log
  * @param peerAddress where the member's other gateways reach this one
@@ -23,7 +24,7 @@ import org.zinnia.tierlog.protocol.Checks;
 public record GatewaySettings(
     int member,
     int instance,
-    Path dataDirectory,
+    Path dataDirectory, Path checkpointDirectory,
     Duration retention,
     Duration requestTimeout,
     InetSocketAddress httpAddress,

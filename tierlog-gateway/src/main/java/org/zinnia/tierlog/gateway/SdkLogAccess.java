@@ -1,5 +1,10 @@
 package org.zinnia.tierlog.gateway;
 
+import java.time.Duration;
+import org.zinnia.tierlog.client.ReceiptVerifier;
+import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import java.lang.System.Logger;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +27,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
-final class SdkLogAccess implements LogAccess, AutoCloseable {
+final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(SdkLogAccess.class.getName());
   private static final Executor AFTER_RETRY_DELAY =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
@@ -35,14 +40,18 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
 
   private final TierlogClient client;
   private final ClientContext context;
-  private volatile boolean isClosed;
+  
+/** It has its own epochs, since a file may have those of a discarded log. */
+private final ReceiptVerifier fileVerifier;
+
+private volatile boolean isClosed;
 
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
   SdkLogAccess(TierlogClient client, ClientContext context) {
     this.client = client;
-    this.context = context;
+    this.context = context; this.fileVerifier = new ReceiptVerifier(context.getGenesis(), context.getEpochs().getLatestEpoch().getCrypto());
   }
 
   @Override
@@ -116,6 +125,15 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
   }
 
   @Override
+public Optional<Duration> findLogRetention() { return Optional.ofNullable(context.getEpochs().getLatestEpoch().getParameters().retentionS()).map(Duration::ofSeconds); }
+
+@Override
+public CompletableFuture<Bytes> fetchReceipt(InstructionId id) { return client.lookUp(id).thenApply(receipt -> Bytes.encodeUtf8(receipt.orElseThrow().toFile().formatJson())); }
+
+@Override
+public LogEntry verifyReceipt(Bytes receipt) { return fileVerifier.verifyReceipt(ReceiptFile.parseJson(receipt.toArray())).getEntry(); }
+
+@Override
   public long getLogTerm() {
     return context.getVerifier().getLatestTerm();
   }
@@ -206,7 +224,7 @@ final class SdkLogAccess implements LogAccess, AutoCloseable {
         ? result
         : result.exceptionallyComposeAsync(
             failure -> {
-              LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
+              if (PrunedHistoryException.findIn(failure).isPresent()) { return CompletableFuture.failedFuture(failure); } LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
               return readUntilPresent(subject, read, attempt + 1);
             },
             AFTER_RETRY_DELAY);

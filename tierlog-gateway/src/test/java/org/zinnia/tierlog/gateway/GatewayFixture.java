@@ -102,8 +102,7 @@ final class GatewayFixture implements AutoCloseable {
         new GatewaySettings(
             member,
             0,
-            directory,
-            RETENTION,
+            directory, directory.resolve("checkpoints"), RETENTION,
             requestTimeout,
             address,
             address,

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.replica;
 
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import java.util.List;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -129,7 +130,7 @@ public final class Pruner {
             state.summary(),
             log.readBlock(height).proposal(),
             log.readAccumulator(height),
-            chunks.stream().mapToInt(chunk -> Integer.BYTES + chunk.getLength()).sum()
+            ChunkList.streamByteCounts(chunks).mapToLong(byteCount -> (long) Integer.BYTES + byteCount).sum()
                 + Integer.BYTES);
     store.tryAddBase(
         new RetentionStore.Base(manifest, runTimeMs),

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
@@ -23,7 +24,7 @@ record BaseFile(Disk disk, long height) {
    */
   private static final int PAGE_BITS = 8;
 
-  private record Chunk(Bytes bytes, long nextOffset) {}
+  private record Chunk(Bytes bytes, int laterCount, long nextOffset) {}
 
   /** Returns none unless {@code name} is that of a base snapshot or of its draft. */
   static OptionalLong parseHeight(String name) {
@@ -36,7 +37,7 @@ record BaseFile(Disk disk, long height) {
   }
 
   void writeDurably(BaseHeader header, List<Bytes> chunks) {
-    getFile().writeDraft(Stream.concat(Stream.of(header.toBytes()), chunks.stream()).toList());
+    getFile().writeDraft(ChunkList.prependChunk(header.toBytes(), chunks));
     getFile().publishDraft();
   }
 
@@ -52,16 +53,12 @@ record BaseFile(Disk disk, long height) {
 
   /** Reads the whole file, one chunk at a time. */
   boolean isIntact() {
-    Chunk chunk = readChunk(0);
-    while (chunk != null && chunk.nextOffset() > 0) {
-      chunk = readChunk(chunk.nextOffset());
-    }
-    return chunk != null;
+    return !readState().isEmpty();
   }
 
   /** Returns no chunks if the file is missing or damaged. */
   List<Bytes> readState() {
-    return getFile().readChunks().stream().skip(1).toList();
+    List<Bytes> chunks = getFile().openChunks(); return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
   }
 
   /** See {@link RetentionStore#readBasePage}. */
@@ -81,11 +78,11 @@ record BaseFile(Disk disk, long height) {
     return remainingBytes <= BasePage.MAX_BYTES
         ? new BasePage(
             chunk.bytes().slice(start, remainingBytes),
-            /* endsChunk= */ true,
+            /* endsChunk= */ true, chunk.laterCount(),
             chunk.nextOffset() << PAGE_BITS)
         : new BasePage(
             chunk.bytes().slice(start, BasePage.MAX_BYTES),
-            /* endsChunk= */ false,
+            /* endsChunk= */ false, chunk.laterCount(),
             (offset << PAGE_BITS) + pageIndex + 1);
   }
 
@@ -96,9 +93,7 @@ record BaseFile(Disk disk, long height) {
       return null;
     }
     Bytes bytes = frame.readPayload(disk, formatName(height), offset);
-    return bytes == null
-        ? null
-        : new Chunk(bytes, new Decoder(frame.tag()).readInt() == 0 ? 0 : frame.getEndAddress());
+    int laterCount = new Decoder(frame.tag()).readInt(); return bytes == null ? null : new Chunk(bytes, laterCount, laterCount == 0 ? 0 : frame.getEndAddress());
   }
 
   private @Nullable Frame readFrame(long offset) {

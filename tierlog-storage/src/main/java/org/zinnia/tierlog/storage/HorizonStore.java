@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import org.zinnia.tierlog.core.port.ChunkSink;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -29,7 +30,7 @@ final class HorizonStore implements RetentionStore {
   private final DerivedState state;
   private final LogIndex index;
   private final OutcomeStore outcomes;
-  private final ChunkFile runTimeFile;
+  private final ChunkFile runTimeFile; private final ChunkFile downloadFile;
 
   /** The base snapshots above the horizon, by height. */
   private final NavigableMap<Long, Base> bases = new TreeMap<>();
@@ -42,7 +43,7 @@ final class HorizonStore implements RetentionStore {
     this.state = state;
     this.index = state.getIndex();
     this.outcomes = outcomes;
-    this.runTimeFile = new ChunkFile(disk, "run-time");
+    this.runTimeFile = new ChunkFile(disk, "run-time"); this.downloadFile = new ChunkFile(disk, "base-download");
     for (String name : disk.listFiles()) {
       long height = BaseFile.parseHeight(name).orElse(0);
       BaseHeader header =
@@ -155,9 +156,10 @@ final class HorizonStore implements RetentionStore {
     if (horizon.getHeight() > index.getHorizonHeight()) {
       moveHorizon(header, horizon.expiry(), boundaries);
     }
-    damagedBaseHeight = -1;
-    return true;
-  }
+    damagedBaseHeight = -1; downloadFile.deleteDurably(); return true; }
+
+@Override
+public ChunkSink openBaseDownload() { return downloadFile.openDraft(); }
 
   /** A span without a state has no outcomes of its own to continue. */
   private boolean canStartAt(long height) {

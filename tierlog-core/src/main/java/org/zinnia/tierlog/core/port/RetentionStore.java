@@ -50,7 +50,10 @@ public interface RetentionStore {
   boolean tryInstallHorizon(
       Horizon horizon, List<OrderCertificate> boundaries, CertifiedSnapshot snapshot);
 
-  /** Deletes the local files that hold only history below the horizon. */
+  /** Starts the download of the state for {@link #tryInstallHorizon}, and ends any earlier one. */
+ChunkSink openBaseDownload();
+
+/** Deletes the local files that hold only history below the horizon. */
   void deletePrunedFiles();
 
   /**

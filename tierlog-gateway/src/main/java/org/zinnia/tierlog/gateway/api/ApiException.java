@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.api;
 
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import java.lang.System.Logger;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ public final class ApiException extends RuntimeException {
   /** Classifies what an operation has thrown, and logs it if it is a defect. */
   public static ApiException fromFailure(RuntimeException failure) {
     return switch (failure) {
-      case ApiException known -> known;
+      case ApiException known -> known; case PrunedHistoryException pruned -> new ApiException(Kind.OUTCOME_UNKNOWN, pruned.getMessage() + ". A payment there was saved, and is never made again under its key");
       case ForbiddenException denial ->
           new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
@@ -98,7 +99,8 @@ public final class ApiException extends RuntimeException {
     Throwable cause = Objects.requireNonNullElse(wrapper.getCause(), wrapper);
     return switch (cause) {
       case IllegalArgumentException invalid -> fromFailure(invalid);
-      case WriterOverloadedException _ ->
+      case PrunedHistoryException pruned -> fromFailure(pruned);
+case WriterOverloadedException _ ->
           new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
       default ->
           new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");

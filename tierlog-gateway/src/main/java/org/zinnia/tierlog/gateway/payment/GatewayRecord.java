@@ -27,7 +27,8 @@ public record GatewayRecord(
     Kind kind, long timestampMs, @Nullable Payment payment, @Nullable RejectionRecord rejection) {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
 
-  private static final int MAX_ENVELOPE_AND_KEY_BYTES = 17 + Payment.MAX_KEY_LENGTH;
+  private static final int ENVELOPE_BYTES = 13;
+private static final int MAX_ENVELOPE_AND_KEY_BYTES = ENVELOPE_BYTES + Integer.BYTES + Payment.MAX_KEY_LENGTH;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What a record means to {@link KeyRecovery}. */
@@ -39,6 +40,9 @@ public record GatewayRecord(
     REJECTION('X'),
     /** The member's gateways forget, and refuse, the {@link DatedKeys} below its timestamp. */
     CUTOFF('T'),
+
+/** Holds the digest of a {@link CheckpointFile}. */
+CHECKPOINT('K'),
     /** Releases before 0.4.0 fenced a stream with the last three kinds, which hold no key. */
     CLAIM('C'),
 
@@ -59,7 +63,7 @@ public record GatewayRecord(
         }
       }
       throw new IllegalArgumentException(
-          "record kind is " + code + ", expected P, M, X, T, C, F or R");
+          "record kind is " + code + ", expected P, M, X, T, K, C, F or R");
     }
   }
 
@@ -88,7 +92,13 @@ public record GatewayRecord(
         .toBytes();
   }
 
-  /** Returns empty for an instruction that no gateway wrote. */
+  static Bytes encodeCheckpoint(Bytes digest, long timestampMs) { return writeEnvelope(new Encoder(), Kind.CHECKPOINT, timestampMs).writeFixedBytes(digest).toBytes(); }
+
+/** Returns empty unless {@code instruction} is a {@link Kind#CHECKPOINT}. */
+static Optional<Bytes> parseCheckpointDigest(Bytes instruction) {
+return parse(instruction).filter(parsed -> parsed.kind() == Kind.CHECKPOINT).map(_ -> instruction.slice(ENVELOPE_BYTES, instruction.getLength() - ENVELOPE_BYTES)); }
+
+/** Returns empty for an instruction that no gateway wrote. */
   public static Optional<GatewayRecord> parse(Bytes instruction) {
     try {
       if (hasMagicAt(instruction, 0)) {

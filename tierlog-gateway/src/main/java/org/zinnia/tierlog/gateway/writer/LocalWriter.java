@@ -69,7 +69,7 @@ final class LocalWriter implements PaymentStore {
   }
 
   void runMaintenance() {
-    thread.execute(() -> runOrFail(writer::runMaintenance));
+    thread.execute(() -> runOrFail(writer::runMaintenance)); keyIndex.checkpointIfDue(instruction -> startCall(_ -> CompletableFuture.completedFuture(instruction).thenComposeAsync(writer::orderCheckpoint, thread)));
   }
 
   @Override

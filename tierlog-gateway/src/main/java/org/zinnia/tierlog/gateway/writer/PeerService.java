@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
@@ -21,12 +25,12 @@ import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
 
 /** Passes the standbys' calls to this process's writer. Thread-safe. */
 final class PeerService extends WriterGrpc.WriterImplBase {
-  private final Supplier<Optional<String>> unreadyReason;
+  private final Supplier<Optional<String>> unreadyReason; private final CheckpointSource checkpoints;
 
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
-  PeerService(Supplier<Optional<String>> unreadyReason) {
+  PeerService(Supplier<Optional<String>> unreadyReason, CheckpointSource checkpoints) { this.checkpoints = checkpoints;
     this.unreadyReason = unreadyReason;
   }
 
@@ -94,7 +98,15 @@ final class PeerService extends WriterGrpc.WriterImplBase {
         callWriter(PaymentStore::checkOwnership).thenApply(_ -> BytesValue.getDefaultInstance()));
   }
 
-  /** Cancels the operation when the standby cancels the current call. */
+  @Override
+public void readCheckpoint(BytesValue request, StreamObserver<BytesValue> responses) {
+long offset = decodeList(request, Decoder::readLong).getFirst();
+sendResponse(responses, CompletableFuture.supplyAsync(() -> encodeList(List.of(readPage(offset)), (out, page) -> out.writeLong(page.index()).writeBytes(page.bytes())),
+  task -> Thread.ofPlatform().name("gateway-checkpoint-read").daemon().start(task))); }
+
+private CheckpointSource.Page readPage(long offset) { try { return checkpoints.readPage(offset); } catch (IOException e) { throw new UncheckedIOException(e); } }
+
+/** Cancels the operation when the standby cancels the current call. */
   private <T> CompletableFuture<T> callWriter(
       Function<PaymentStore, CompletableFuture<T>> operation) {
     Context context = Context.current();

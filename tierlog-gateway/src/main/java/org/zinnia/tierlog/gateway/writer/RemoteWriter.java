@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
@@ -28,11 +29,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 
 /** A standby's connection to the writer, whose certificate the log has pinned. */
-final class RemoteWriter implements PaymentStore, AutoCloseable {
+final class RemoteWriter implements PaymentStore, CheckpointSource, AutoCloseable {
   /** A writer that is silent for this long is replaced. A closed port is noticed at once. */
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ManagedChannel channel;
+  private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
+
+private final ManagedChannel channel;
   private final WriterGrpc.WriterFutureStub stub;
 
   RemoteWriter(Announcement writer, MemberIdentity identity) throws SSLException {
@@ -96,7 +99,12 @@ final class RemoteWriter implements PaymentStore, AutoCloseable {
     return adaptFuture(stub.checkOwnership(BytesValue.getDefaultInstance()), _ -> null);
   }
 
-  /** Fails the calls in progress. */
+  @Override
+public CheckpointSource.Page readPage(long offset) {
+return adaptFuture(stub.withDeadlineAfter(PAGE_TIMEOUT).readCheckpoint(encodeList(List.of(offset), Encoder::writeLong)),
+  response -> decodeList(response, in -> new CheckpointSource.Page(in.readLong(), in.readBytes(CheckpointSource.Page.MAX_BYTES))).getFirst()).join(); }
+
+/** Fails the calls in progress. */
   @Override
   public void close() {
     channel.shutdownNow();

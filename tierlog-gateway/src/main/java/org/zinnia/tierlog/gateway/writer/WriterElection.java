@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
+import java.io.Writer;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -87,7 +89,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     this.identity = identity;
     this.keys = keys;
     this.listenerFailure = listenerFailure;
-    this.peerService = new PeerService(this::findFailure);
+    this.peerService = new PeerService(this::findFailure, keys.getCheckpointSource());
     this.peerListener = new PeerListener(peerAddress, identity, peerService);
     this.ownAnnouncement = peerListener.createAnnouncement(instance);
 
@@ -226,7 +228,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           currentWriter.complete(new Writer(generation, remote));
         }
 
-        updateTableIfDue();
+        updateTableIfDue(remote);
         waitForEvent(PING_INTERVAL, termination);
       }
     } catch (CompletionException e) {
@@ -248,12 +250,12 @@ public final class WriterElection implements WriterSource, AutoCloseable {
         + READINESS_TIMEOUT.plus(probe.getTimeout()).minus(LogProbe.MIN_TIMEOUT).toNanos();
   }
 
-  private void updateTableIfDue() {
+  private void updateTableIfDue(CheckpointSource writer) {
     if (tableUpdate.isDone() && System.nanoTime() - nextTableUpdateNs >= 0) {
       nextTableUpdateNs = System.nanoTime() + MAINTENANCE_INTERVAL.toNanos();
       tableUpdate =
           CompletableFuture.runAsync(
-                  keys::updateTable,
+                  () -> keys.updateTable(writer),
                   task -> Thread.ofPlatform().name("gateway-table-update").start(task))
               .exceptionally(
                   failure -> {
@@ -283,7 +285,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     Duration linger =
         Duration.ofMillis(
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
-    LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
+    long startNs = System.nanoTime(); LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
     try {
       writerEnd = new CompletableFuture<>();
       LOGGER.log(
@@ -295,6 +297,8 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           CompletableFuture.anyOf(termination, writer.getTermination());
 
       while (!generationEnd.isDone()) {
+if (keys.isRenewalDue(startNs)) {
+LOGGER.log(Logger.Level.INFO, "renewing the generation, before its announcement is pruned"); return; }
 
         writer.runMaintenance();
         // A writer whose disk hangs cannot notice its successor by itself.
@@ -314,7 +318,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       tableUpdate = writer.stopWriter();
       clearWriter();
       writerEnd.complete(null);
-      earliestCandidacyNs = System.nanoTime() + MIN_STANDBY_PERIOD.toNanos();
+      earliestCandidacyNs = System.nanoTime() + (keys.isRenewalDue(startNs) ? 0 : MIN_STANDBY_PERIOD.toNanos());
     }
   }
 

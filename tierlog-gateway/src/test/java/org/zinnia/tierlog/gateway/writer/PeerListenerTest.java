@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.writer;
 
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -64,7 +65,7 @@ class PeerListenerTest {
   @Test
   void closesTheOldestAnonymousConnectionAtItsLimit() throws Exception {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    PeerService service = new PeerService(Optional::empty);
+    PeerService service = new PeerService(Optional::empty, CheckpointSource.NONE);
     service.setWriter(new CompletableFuture<>());
     List<ManagedChannel> strangers = new ArrayList<>();
     try (FakeCluster cluster = new FakeCluster();
@@ -101,7 +102,7 @@ class PeerListenerTest {
   @Test
   void refusesAMessageWithoutARejectionId() throws Exception {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    PeerService service = new PeerService(Optional::empty);
+    PeerService service = new PeerService(Optional::empty, CheckpointSource.NONE);
     Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY);
     Payment message = new Payment("a", transfer, Bytes.wrap(new byte[Payment.DIGEST_BYTES]), null);
     try (FakeCluster cluster = new FakeCluster();

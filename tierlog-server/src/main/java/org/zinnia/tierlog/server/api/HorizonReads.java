@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.server.api;
 
+import java.util.Objects;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
@@ -70,8 +72,8 @@ final class HorizonReads {
   private StateHeader readHeader(Horizon horizon) {
     CachedHeader current = cached;
     if (current == null || current.height() != horizon.getHeight()) {
-      BaseDownload download = new BaseDownload(horizon, _ -> {});
-      while (download.getChunks().isEmpty()) {
+      BaseDownload download = new BaseDownload(horizon, _ -> {}, ChunkSink.createInMemory());
+      while (download.getHeader() == null) {
         BasePage page = store.readBasePage(horizon.getHeight(), download.getCursor());
         if (page == null) {
           throw new HistoryUnavailableException("the state at height " + horizon.getHeight());
@@ -81,7 +83,7 @@ final class HorizonReads {
       current =
           new CachedHeader(
               horizon.getHeight(),
-              new StateHeader(horizon.base().summary(), download.getChunks().getFirst()));
+              Objects.requireNonNull(download.getHeader()));
       cached = current;
     }
     return current.header();
