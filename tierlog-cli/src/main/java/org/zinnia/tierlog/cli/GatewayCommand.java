@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.cli;
 
-import java.util.Objects;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
@@ -72,8 +72,12 @@ final class GatewayCommand implements Callable<Integer> {
       description = "The directory of the key table, which is rebuilt from the log if it is lost.")
   Path dataDirectory;
 
-@Option(names = "--checkpoints", paramLabel = "DIR", description = "Holds copies of the key table if the log is pruned, best on another disk (default: in --data).")
-@Nullable Path checkpointDirectory;
+  @Option(
+      names = "--checkpoints",
+      paramLabel = "DIR",
+      description =
+          "Holds copies of the key table if the log is pruned, best on another disk (default: in --data).")
+  @Nullable Path checkpointDirectory;
 
   @Option(
       names = "--http",
@@ -194,7 +198,8 @@ final class GatewayCommand implements Callable<Integer> {
     return new GatewaySettings(
         client.member,
         instance,
-        dataDirectory, Objects.requireNonNullElse(checkpointDirectory, dataDirectory.resolve("checkpoints")),
+        dataDirectory,
+        Objects.requireNonNullElse(checkpointDirectory, dataDirectory.resolve("checkpoints")),
         Duration.ofHours(retentionHours),
         Duration.ofSeconds(client.timeoutS),
         resolveAddress(httpAddress),

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.cli;
 
-import org.zinnia.tierlog.core.port.ChunkSink;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.core.port.BasePage;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.execution.BaseDownload;
@@ -48,7 +48,8 @@ record ReplicaBaseSource(TierlogClient client, int replica, EpochChain epochs) {
                     new BaseDownload(
                         horizon,
                         machine.createChunkCheck(
-                            horizon.base().summary().applicationDigest(), configuration), ChunkSink.createInMemory()))));
+                            horizon.base().summary().applicationDigest(), configuration),
+                        ChunkSink.createInMemory()))));
   }
 
   private List<Bytes> fetchState(BaseDownload download) {

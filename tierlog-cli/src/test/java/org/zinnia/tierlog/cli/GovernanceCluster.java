@@ -2,6 +2,8 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.ServerInterceptors;
+import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -57,6 +59,7 @@ final class GovernanceCluster implements AutoCloseable {
   private volatile Predicate<PeerMessage> messageFilter = _ -> true;
   private volatile int isolatedMember = -1;
   private volatile long clockOffsetMs;
+  private volatile int hidingMember = -1;
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
@@ -146,6 +149,12 @@ final class GovernanceCluster implements AutoCloseable {
           }
 
           @Override
+          public ServerServiceDefinition decorateService(ServerServiceDefinition service) {
+            return ServerInterceptors.intercept(
+                service, new HistoryHider(() -> member == hidingMember));
+          }
+
+          @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
             return member != isolatedMember && messageFilter.test(message.getMessage());
           }
@@ -164,6 +173,11 @@ final class GovernanceCluster implements AutoCloseable {
 
   void setClockOffsetMs(long offsetMs) {
     clockOffsetMs = offsetMs;
+  }
+
+  /** Has one replica claim that all history is pruned. */
+  void hideHistory(int member) {
+    hidingMember = member;
   }
 
   /** Has one replica ignore every message of its peers. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.client;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -9,11 +10,13 @@ import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
 import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.proof.HorizonProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /**
  * Makes a replica prove its claim to have pruned what a request needs, so that a liar cannot hide
@@ -34,13 +37,21 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
     if (Status.fromThrowable(error).getCode() != Status.Code.OUT_OF_RANGE) {
       return CompletableFuture.failedFuture(error);
     }
-    int member = request instanceof LookUpRequest lookUp ? lookUp.getMember() : 0;
+    int member =
+        switch (request) {
+          case LookUpRequest lookUp -> lookUp.getMember();
+          case ReadEventsRequest events -> events.getMember();
+          default -> 0;
+        };
     return cluster
         .getConnections()
         .callUnary(
             replica,
             LogGrpc.getGetHorizonMethod(),
-            GetHorizonRequest.newBuilder().setMember(member).build(),
+            GetHorizonRequest.newBuilder()
+                .setMember(member)
+                .setIncludeFeed(request instanceof ReadEventsRequest)
+                .build(),
             timeoutMs)
         .thenCompose(
             response -> {
@@ -53,12 +64,14 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
                   .thenCompose(
                       _ -> cluster.verifyOrder(replica, WireBytes.encodeField(proof.base()), 0))
                   .thenCompose(
-                      _ -> CompletableFuture.failedFuture(verifyClaim(request, proof, counters)));
+                      _ ->
+                          CompletableFuture.failedFuture(
+                              verifyClaim(request, proof, counters, response.getFeed())));
             });
   }
 
   private RuntimeException verifyClaim(
-      Object request, HorizonProof proof, StreamCountersProof counters) {
+      Object request, HorizonProof proof, StreamCountersProof counters, ByteString feed) {
     long expiryMs = proof.verifyExpiryMs(cluster.getEpochs());
     if (expiryMs > System.currentTimeMillis() + MAX_CLOCK_LAG_MS) {
       return Status.UNAVAILABLE
@@ -85,6 +98,15 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
       case ReadRangeRequest range -> confirmIndex(range.getFirstIndex(), firstIndex);
       case FollowRequest follow -> confirmIndex(follow.getFirstIndex(), firstIndex);
       case GetOutcomesRequest outcomes -> confirmIndex(outcomes.getIndex(), firstIndex);
+      case ReadEventsRequest events -> {
+        long batchCount =
+            WireBytes.decodeField(feed, FeedProof::decode)
+                .verifyBatchCount(events.getMember(), proof.summary().applicationDigest());
+        yield confirmClaim(
+            events.getFirstBatch() < batchCount,
+            "the feed of member " + events.getMember() + " before batch " + batchCount,
+            firstIndex);
+      }
       default -> confirmClaim(false, "the requested data", firstIndex);
     };
   }

@@ -1,11 +1,10 @@
 package org.zinnia.tierlog.execution;
 
-import org.zinnia.tierlog.core.port.ChunkSink;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BasePage;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -19,12 +18,15 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 public final class BaseDownload {
   private final Horizon horizon;
   private final Consumer<Bytes> chunkCheck;
-  private final ChunkSink sink; private int chunkCount; private @Nullable StateHeader header;
+  private final ChunkSink sink;
+  private int chunkCount;
+  private @Nullable StateHeader header;
   private Encoder chunk = new Encoder();
   private long cursor;
 
   /** {@code chunkCheck} is a result of {@link StateTransfer#createChunkCheck}. */
-  public BaseDownload(Horizon horizon, Consumer<Bytes> chunkCheck, ChunkSink sink) { this.sink = sink;
+  public BaseDownload(Horizon horizon, Consumer<Bytes> chunkCheck, ChunkSink sink) {
+    this.sink = sink;
     this.horizon = horizon;
     this.chunkCheck = chunkCheck;
   }
@@ -43,10 +45,14 @@ public final class BaseDownload {
   }
 
   /** Returns null until the first chunk is complete. */
-public @Nullable StateHeader getHeader() { return header; }
+  public @Nullable StateHeader getHeader() {
+    return header;
+  }
 
-/** Returns all chunks, once the download is complete. */
-public List<Bytes> finishChunks() { return sink.finishChunks(); }
+  /** Returns all chunks, once the download is complete. */
+  public List<Bytes> finishChunks() {
+    return sink.finishChunks();
+  }
 
   /** Throws {@link IllegalArgumentException} or {@link DecodeException} for an invalid page. */
   public void addPage(BasePage page) throws DecodeException {
@@ -55,7 +61,8 @@ public List<Bytes> finishChunks() { return sink.finishChunks(); }
     Checks.checkRange("chunk count", chunkCount + 1L, 1, StateTransfer.MAX_CHUNKS);
     cursor = page.nextCursor();
     if (page.endsChunk()) {
-      if (chunkCount++ == 0) { header = new StateHeader(horizon.base().summary(), bytes);
+      if (chunkCount++ == 0) {
+        header = new StateHeader(horizon.base().summary(), bytes);
       } else {
         chunkCheck.accept(bytes);
       }

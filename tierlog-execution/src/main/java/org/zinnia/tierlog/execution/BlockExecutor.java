@@ -164,7 +164,7 @@ public final class BlockExecutor {
   boolean hasLaterSpan() {
     List<Span> spans = log.getSpans();
     long lastBaseHeight = spans.getLast().baseHeight();
-    return lastBaseHeight != baseHeight && (spans.size() > 1 || executedHeight < lastBaseHeight);
+    return lastBaseHeight > baseHeight && (spans.size() > 1 || executedHeight < lastBaseHeight);
   }
 
   /** Stores the outcomes up to {@code height}, which is certified, now and as they are computed. */

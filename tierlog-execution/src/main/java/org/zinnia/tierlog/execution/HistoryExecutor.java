@@ -96,6 +96,12 @@ final class HistoryExecutor {
     }
   }
 
+  /** Discards what it knows of the spans, after some may have been merged. */
+  void forgetSpans() {
+    executor = null;
+    completedSpans.clear();
+  }
+
   private boolean canContinue() {
     return executor != null
         && store.getExecutableHeight(executor.getExecutedHeight()) > executor.getExecutedHeight();
@@ -109,6 +115,8 @@ final class HistoryExecutor {
             .map(Span::baseHeight)
             .filter(height -> completedSpans.containsKey(height) || store.hasBaseState(height))
             .toList();
+    reachedHeights.keySet().retainAll(baseHeights);
+    completedSpans.keySet().retainAll(baseHeights);
     for (int index = 0; index < baseHeights.size(); index++) {
       long baseHeight = baseHeights.get(index);
       LeafRange completed = completedSpans.get(baseHeight);

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
@@ -85,7 +86,15 @@ public final class LogExecutor implements StateTransfer {
     } else if (live.isObsolete()) {
       restartExecution();
     }
-    return executeLatestBlock() || history.executeNextBlock();
+    return executeLatestBlock() || history.executeNextBlock() || tryMergeSpans();
+  }
+
+  private boolean tryMergeSpans() {
+    boolean hasProgressed = store.tryMergeSpans();
+    if (hasProgressed) {
+      history.forgetSpans();
+    }
+    return hasProgressed;
   }
 
   /** Returns why execution has stopped, or null. Any thread may call it. */
@@ -96,7 +105,7 @@ public final class LogExecutor implements StateTransfer {
   /** Discards every uncertified result and any failure, and continues from the certified state. */
   public void restartExecution() {
     storeCertifiedState();
-    live = createExecutor(live.getBaseHeight());
+    live = createExecutor(Math.min(live.getBaseHeight(), log.getSpans().getLast().baseHeight()));
     failure = null;
   }
 
@@ -181,6 +190,24 @@ public final class LogExecutor implements StateTransfer {
         .verifySnapshot(
             chunks.subList(1, chunks.size()), summary.applicationDigest(), configuration);
     return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
+  }
+
+  /**
+   * Restores the application's state at the base of a span, in a machine of its own. Any thread may
+   * call it.
+   */
+  public StateMachine.Snapshot restoreBaseState(long height) {
+    List<Bytes> chunks = store.readBaseState(height);
+    StateMachine machine = machineFactory.get();
+    ExecutionSnapshot.Header.parse(chunks)
+        .restoreApplication(
+            machine,
+            chunks,
+            Configuration.createFirst(genesis)
+                .advanceTo(
+                    height,
+                    log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
+    return machine.createSnapshot();
   }
 
   @Override

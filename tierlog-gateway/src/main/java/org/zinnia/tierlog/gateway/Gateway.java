@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
-import org.zinnia.tierlog.gateway.payment.CheckpointDirectory;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -16,6 +14,8 @@ import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.grpc.GrpcListener;
 import org.zinnia.tierlog.gateway.http.HttpListener;
 import org.zinnia.tierlog.gateway.iso20022.WarmUpFile;
+import org.zinnia.tierlog.gateway.payment.CheckpointDirectory;
+import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
@@ -60,7 +60,12 @@ public final class Gateway implements AutoCloseable {
               settings.dataDirectory().resolve("keys"),
               context.getGenesis().computeClusterId(),
               settings.member());
-      closeSteps.push(table::close); CheckpointDirectory checkpointDirectory = new CheckpointDirectory(settings.checkpointDirectory(), context.getGenesis().computeClusterId(), settings.member());
+      closeSteps.push(table::close);
+      CheckpointDirectory checkpointDirectory =
+          new CheckpointDirectory(
+              settings.checkpointDirectory(),
+              context.getGenesis().computeClusterId(),
+              settings.member());
       HttpListener http = new HttpListener(settings.httpAddress(), access, admission);
       closeSteps.push(http::close);
       httpPort = http.getPort();
@@ -87,9 +92,11 @@ public final class Gateway implements AutoCloseable {
                   LogProbe.computeTimeout(
                       identity.getConfiguration().computeEffectiveParameters()));
       closeSteps.push(probe::close);
-      KeyCheckpoints checkpoints = new KeyCheckpoints(log, settings.member(), table, checkpointDirectory);
-admission.getMetrics().registerCheckpoints(checkpoints::hasFailed);
-KeyIndex keys = new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
+      KeyCheckpoints checkpoints =
+          new KeyCheckpoints(log, settings.member(), table, checkpointDirectory);
+      admission.getMetrics().registerCheckpoints(checkpoints::hasFailed);
+      KeyIndex keys =
+          new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
       WriterElection election =
           new WriterElection(
               log,

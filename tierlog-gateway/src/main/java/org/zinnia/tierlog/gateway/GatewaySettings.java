@@ -24,7 +24,8 @@ import org.zinnia.tierlog.protocol.Checks;
 public record GatewaySettings(
     int member,
     int instance,
-    Path dataDirectory, Path checkpointDirectory,
+    Path dataDirectory,
+    Path checkpointDirectory,
     Duration retention,
     Duration requestTimeout,
     InetSocketAddress httpAddress,

@@ -1,11 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
-import java.time.Duration;
-import org.zinnia.tierlog.client.ReceiptVerifier;
-import org.zinnia.tierlog.client.ReceiptFile;
-import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
-import org.zinnia.tierlog.client.PrunedHistoryException;
 import java.lang.System.Logger;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +13,13 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.payment.KeyCheckpoints;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.gateway.payment.WriterGeneration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -40,18 +40,20 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
 
   private final TierlogClient client;
   private final ClientContext context;
-  
-/** It has its own epochs, since a file may have those of a discarded log. */
-private final ReceiptVerifier fileVerifier;
 
-private volatile boolean isClosed;
+  /** It has its own epochs, since a file may have those of a discarded log. */
+  private final ReceiptVerifier fileVerifier;
+
+  private volatile boolean isClosed;
 
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
   SdkLogAccess(TierlogClient client, ClientContext context) {
     this.client = client;
-    this.context = context; this.fileVerifier = new ReceiptVerifier(context.getGenesis(), context.getEpochs().getLatestEpoch().getCrypto());
+    this.context = context;
+    this.fileVerifier =
+        new ReceiptVerifier(context.getGenesis(), context.getEpochs().getLatestEpoch().getCrypto());
   }
 
   @Override
@@ -125,15 +127,24 @@ private volatile boolean isClosed;
   }
 
   @Override
-public Optional<Duration> findLogRetention() { return Optional.ofNullable(context.getEpochs().getLatestEpoch().getParameters().retentionS()).map(Duration::ofSeconds); }
+  public Optional<Duration> findLogRetention() {
+    return Optional.ofNullable(context.getEpochs().getLatestEpoch().getParameters().retentionS())
+        .map(Duration::ofSeconds);
+  }
 
-@Override
-public CompletableFuture<Bytes> fetchReceipt(InstructionId id) { return client.lookUp(id).thenApply(receipt -> Bytes.encodeUtf8(receipt.orElseThrow().toFile().formatJson())); }
+  @Override
+  public CompletableFuture<Bytes> fetchReceipt(InstructionId id) {
+    return client
+        .lookUp(id)
+        .thenApply(receipt -> Bytes.encodeUtf8(receipt.orElseThrow().toFile().formatJson()));
+  }
 
-@Override
-public LogEntry verifyReceipt(Bytes receipt) { return fileVerifier.verifyReceipt(ReceiptFile.parseJson(receipt.toArray())).getEntry(); }
+  @Override
+  public LogEntry verifyReceipt(Bytes receipt) {
+    return fileVerifier.verifyReceipt(ReceiptFile.parseJson(receipt.toArray())).getEntry();
+  }
 
-@Override
+  @Override
   public long getLogTerm() {
     return context.getVerifier().getLatestTerm();
   }
@@ -224,7 +235,10 @@ public LogEntry verifyReceipt(Bytes receipt) { return fileVerifier.verifyReceipt
         ? result
         : result.exceptionallyComposeAsync(
             failure -> {
-              if (PrunedHistoryException.findIn(failure).isPresent()) { return CompletableFuture.failedFuture(failure); } LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
+              if (PrunedHistoryException.findIn(failure).isPresent()) {
+                return CompletableFuture.failedFuture(failure);
+              }
+              LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
               return readUntilPresent(subject, read, attempt + 1);
             },
             AFTER_RETRY_DELAY);

@@ -102,7 +102,9 @@ final class GatewayFixture implements AutoCloseable {
         new GatewaySettings(
             member,
             0,
-            directory, directory.resolve("checkpoints"), RETENTION,
+            directory,
+            directory.resolve("checkpoints"),
+            RETENTION,
             requestTimeout,
             address,
             address,

@@ -196,7 +196,8 @@ class TlsTest {
                   new GatewaySettings(
                       0,
                       0,
-                      directory, directory,
+                      directory,
+                      directory,
                       Duration.ofHours(1),
                       Duration.ofHours(1),
                       addresses.getFirst(),

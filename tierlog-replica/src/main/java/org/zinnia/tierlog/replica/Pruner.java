@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.replica;
 
-import org.zinnia.tierlog.protocol.codec.ChunkList;
 import java.util.List;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -11,6 +10,7 @@ import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateHeader;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -130,7 +130,9 @@ public final class Pruner {
             state.summary(),
             log.readBlock(height).proposal(),
             log.readAccumulator(height),
-            ChunkList.streamByteCounts(chunks).mapToLong(byteCount -> (long) Integer.BYTES + byteCount).sum()
+            ChunkList.streamByteCounts(chunks)
+                    .mapToLong(byteCount -> (long) Integer.BYTES + byteCount)
+                    .sum()
                 + Integer.BYTES);
     store.tryAddBase(
         new RetentionStore.Base(manifest, runTimeMs),

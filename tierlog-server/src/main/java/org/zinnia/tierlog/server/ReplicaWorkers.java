@@ -79,6 +79,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
         };
     this.safetySyncTask =
         new CoalescingTask(safetySyncThread, lifecycle.guardTask("a sync", safetySync));
+    service.setBaseRestorer(execution.getExecutor()::restoreBaseState);
     this.executionTask =
         new CoalescingTask(executionThread, lifecycle.guardTask("execution", this::executeBlocks));
   }

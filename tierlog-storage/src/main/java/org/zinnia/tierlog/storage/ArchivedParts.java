@@ -2,10 +2,11 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -35,6 +36,9 @@ final class ArchivedParts {
   private final Disk local;
   private final Map<String, Long> endNumbers = new ConcurrentHashMap<>();
   private final List<FilePart> openParts = new ArrayList<>();
+
+  /** Backfill appends to an event file with a low number, which must not move after each append. */
+  private final SequencedSet<FilePart> recentEventFiles = new LinkedHashSet<>();
 
   /** The part that is being archived, unless it has been opened for writing since. */
   private @Nullable FilePart unchangedPart;
@@ -73,8 +77,12 @@ final class ArchivedParts {
       unchangedPart =
           files.stream()
               .filter(parts -> parts.size() > LOCAL_PART_COUNT)
-              .map(parts -> Collections.min(parts, Comparator.comparingLong(FilePart::number)))
-              .filter(part -> !openParts.contains(part))
+              .flatMap(
+                  parts ->
+                      parts.stream()
+                          .sorted(Comparator.comparingLong(FilePart::number))
+                          .limit(parts.size() - (long) LOCAL_PART_COUNT))
+              .filter(part -> !openParts.contains(part) && !recentEventFiles.contains(part))
               .findFirst()
               .orElse(null);
       return unchangedPart;
@@ -114,6 +122,12 @@ final class ArchivedParts {
   DiskFile openPart(FilePart part, Supplier<DiskFile> opener) {
     synchronized (this) {
       openParts.add(part);
+      if (part.fileName().equals(EventFile.FILE_NAME)) {
+        recentEventFiles.addLast(part);
+        if (recentEventFiles.size() > LOCAL_PART_COUNT) {
+          recentEventFiles.removeFirst();
+        }
+      }
       if (part.equals(unchangedPart)) {
         unchangedPart = null;
       }

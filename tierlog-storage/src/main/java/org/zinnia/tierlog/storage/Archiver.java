@@ -135,7 +135,7 @@ public final class Archiver {
     }
     disk.writeLink();
     // This is read first, so that it releases nothing above the horizon.
-    Predicate<String> isPruned = disk.getReleasedFiles().get();
+    Predicate<String> isPruned = disk.getReleasedFiles().peek();
     StoredHorizon horizon = disk.getHorizon();
     if (horizon != null && startHorizonTransfer(horizon.getHeight())) {
       return true;
@@ -164,7 +164,7 @@ public final class Archiver {
         && starts.getFirst() < verifiedPosition) {
       return deleteOldestSegment(starts.getFirst());
     }
-    FilePart part = disk.getParts().startMove();
+    FilePart part = pending.isEmpty() ? disk.getParts().startMove() : null;
     if (part != null) {
       transfer =
           new Transfer(
@@ -230,7 +230,7 @@ public final class Archiver {
     archive.listFiles().stream().filter(isPruned).forEach(archive::deleteFile);
     archive.syncNames();
     disk.getParts().deleteMarkers(isPruned);
-    disk.getReleasedFiles().compareAndSet(isPruned, null);
+    disk.getReleasedFiles().remove(isPruned);
   }
 
   /**

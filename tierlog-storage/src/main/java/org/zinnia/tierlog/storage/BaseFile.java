@@ -1,14 +1,13 @@
 package org.zinnia.tierlog.storage;
 
-import org.zinnia.tierlog.protocol.codec.ChunkList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BasePage;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /**
@@ -58,7 +57,8 @@ record BaseFile(Disk disk, long height) {
 
   /** Returns no chunks if the file is missing or damaged. */
   List<Bytes> readState() {
-    List<Bytes> chunks = getFile().openChunks(); return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
+    List<Bytes> chunks = getFile().openChunks();
+    return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
   }
 
   /** See {@link RetentionStore#readBasePage}. */
@@ -78,11 +78,13 @@ record BaseFile(Disk disk, long height) {
     return remainingBytes <= BasePage.MAX_BYTES
         ? new BasePage(
             chunk.bytes().slice(start, remainingBytes),
-            /* endsChunk= */ true, chunk.laterCount(),
+            /* endsChunk= */ true,
+            chunk.laterCount(),
             chunk.nextOffset() << PAGE_BITS)
         : new BasePage(
             chunk.bytes().slice(start, BasePage.MAX_BYTES),
-            /* endsChunk= */ false, chunk.laterCount(),
+            /* endsChunk= */ false,
+            chunk.laterCount(),
             (offset << PAGE_BITS) + pageIndex + 1);
   }
 
@@ -93,7 +95,10 @@ record BaseFile(Disk disk, long height) {
       return null;
     }
     Bytes bytes = frame.readPayload(disk, formatName(height), offset);
-    int laterCount = new Decoder(frame.tag()).readInt(); return bytes == null ? null : new Chunk(bytes, laterCount, laterCount == 0 ? 0 : frame.getEndAddress());
+    int laterCount = new Decoder(frame.tag()).readInt();
+    return bytes == null
+        ? null
+        : new Chunk(bytes, laterCount, laterCount == 0 ? 0 : frame.getEndAddress());
   }
 
   private @Nullable Frame readFrame(long offset) {

@@ -78,6 +78,7 @@ final class DerivedState implements Encodable {
     // A checkpoint of release 0.3.0 ends here.
     if (in.hasRemaining()) {
       horizonHeight = in.readLong();
+      index.decodeMerges(in);
     }
   }
 
@@ -89,6 +90,7 @@ final class DerivedState implements Encodable {
     out.write(damage.getIncompleteBlocks());
     damage.encodeRunsRecords(out);
     out.writeLong(horizonHeight);
+    index.encodeMerges(out);
   }
 
   /** Creates the state before the first record that {@code horizon} retains. */
@@ -136,6 +138,7 @@ final class DerivedState implements Encodable {
       case LogRecord.RunsEntry(BlockRuns runs) ->
           damage.getRunsRecords().put(runs.leafIndex(), position);
       case LogRecord.OrphanEntry(StoredProposal batch) -> damage.addOrphans(List.of(batch));
+      case LogRecord.MergeEntry merge -> index.applyMerge(merge);
       case LeavesEntry(LogLeaves leaves) -> index.addLeaves(leaves);
       case SnapshotEntry(CertifiedSnapshot snapshot) -> applySnapshot(position, snapshot);
     }

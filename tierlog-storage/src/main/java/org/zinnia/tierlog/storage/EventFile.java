@@ -27,7 +27,10 @@ import org.zinnia.tierlog.protocol.state.FeedLeaf;
  * @param height the last height that its first group covers
  */
 record EventFile(Disk disk, long height) {
-  static final String NAME_PREFIX = "events-";
+  /** The files are {@link FilePart}s, numbered by their heights. */
+  static final String FILE_NAME = "events";
+
+  static final String NAME_PREFIX = FILE_NAME + "-";
   static final int MAX_GROUPS = 256;
   static final int FIRST_GROUP_OFFSET = MAX_GROUPS * Long.BYTES;
   private static final int ENTRY_BYTES = 2 * Long.BYTES;

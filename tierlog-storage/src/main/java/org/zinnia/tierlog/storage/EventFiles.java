@@ -1,10 +1,9 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.EventStore;
@@ -21,15 +20,12 @@ final class EventFiles implements EventStore {
   private static final long TARGET_FILE_BYTES = 64 << 20;
 
   private final Disk disk;
-  private final NavigableSet<Long> fileHeights = new ConcurrentSkipListSet<>();
+  private final EventCatalog catalog;
   private final Set<EventFile> unsyncedFiles = new LinkedHashSet<>();
 
   EventFiles(Disk disk) {
     this.disk = disk;
-    disk.listFiles().stream()
-        .filter(name -> name.matches(EventFile.NAME_PREFIX + "[1-9][0-9]{0,17}"))
-        .forEach(
-            name -> fileHeights.add(Long.valueOf(name.substring(EventFile.NAME_PREFIX.length()))));
+    this.catalog = new EventCatalog(disk);
   }
 
   @Override
@@ -39,16 +35,22 @@ final class EventFiles implements EventStore {
 
   @Override
   public EventStore.Reader openReader(int member, MerkleAccumulator feed) {
-    return new FeedReader(
-        fileHeights.stream().map(height -> new EventFile(disk, height)).toList(), member, feed);
+    return new FeedReader(disk, catalog.getHeights(), member, feed);
   }
 
   @Override
   public synchronized void pruneBelow(long height) {
-    Long firstKept = fileHeights.lower(height);
-    if (firstKept != null) {
-      deleteFiles(fileHeights.headSet(firstKept));
-    }
+    long[] lower = catalog.listHeights(0, height - 1);
+    deleteFiles(Arrays.copyOf(lower, Math.max(0, lower.length - 1)));
+  }
+
+  /**
+   * Returns the first file that {@link #pruneBelow} has kept for {@code height}. Backfill may add
+   * files from that height on.
+   */
+  synchronized FilePart getFirstPart(long height) {
+    return new FilePart(
+        EventFile.FILE_NAME, Arrays.stream(catalog.getHeights()).reduce(height, Math::min));
   }
 
   synchronized void sync() {
@@ -57,16 +59,18 @@ final class EventFiles implements EventStore {
         file.sync();
       }
     }
+    catalog.sync();
     if (!unsyncedFiles.isEmpty()) {
       disk.syncDirectory();
     }
     unsyncedFiles.clear();
   }
 
-  private void deleteFiles(Set<Long> heights) {
-    for (long height : List.copyOf(heights)) {
+  private void deleteFiles(long[] heights) {
+    catalog.removeHeights(heights);
+    for (long height : heights) {
       EventFile file = new EventFile(disk, height);
-      fileHeights.remove(height);
+
       unsyncedFiles.remove(file);
       disk.deleteFile(file.getName());
     }
@@ -86,7 +90,7 @@ final class EventFiles implements EventStore {
     public void appendEvents(
         long height, List<FeedLeaf> leaves, int memberCount, IntToLongFunction feedSizes) {
       synchronized (EventFiles.this) {
-        deleteFiles(fileHeights.subSet(lastHeight, false, height, true));
+        deleteFiles(catalog.listHeights(lastHeight, height));
         lastHeight = height;
         if (leaves.isEmpty()) {
           return;
@@ -94,13 +98,13 @@ final class EventFiles implements EventStore {
         if (file == null
             || groupCount == EventFile.MAX_GROUPS
             || byteCount >= TARGET_FILE_BYTES
-            || !fileHeights.contains(file.height())) {
+            || !catalog.containsHeight(file.height())) {
           file = new EventFile(disk, height);
           groupCount = 0;
           byteCount = EventFile.FIRST_GROUP_OFFSET;
         }
         byteCount = file.writeGroup(groupCount++, byteCount, leaves, memberCount, feedSizes);
-        fileHeights.add(file.height());
+        catalog.addHeight(file.height());
         unsyncedFiles.add(file);
       }
     }

@@ -18,7 +18,8 @@ import org.zinnia.tierlog.protocol.state.FeedBatch;
 final class FeedReader implements EventStore.Reader {
   private record GroupId(EventFile file, int index) {}
 
-  private final List<EventFile> files;
+  private final Disk disk;
+  private final long[] fileHeights;
   private final int member;
   private final MerkleAccumulator feed;
   private final Map<GroupId, Optional<EventFile.Entry>> entries = new HashMap<>();
@@ -26,8 +27,9 @@ final class FeedReader implements EventStore.Reader {
   /** By the number of their first batch. */
   private final NavigableMap<Long, EventFile.Section> sections = new TreeMap<>();
 
-  FeedReader(List<EventFile> files, int member, MerkleAccumulator feed) {
-    this.files = files;
+  FeedReader(Disk disk, long[] fileHeights, int member, MerkleAccumulator feed) {
+    this.disk = disk;
+    this.fileHeights = fileHeights;
     this.member = member;
     this.feed = feed;
   }
@@ -75,7 +77,10 @@ final class FeedReader implements EventStore.Reader {
       return known.getValue();
     }
     EventFile.Section section =
-        findLastGroup(files.size(), index -> new GroupId(files.get(index), 0), number)
+        findLastGroup(
+                fileHeights.length,
+                index -> new GroupId(new EventFile(disk, fileHeights[index]), 0),
+                number)
             .flatMap(
                 first ->
                     findLastGroup(

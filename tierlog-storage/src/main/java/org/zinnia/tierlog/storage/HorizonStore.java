@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.storage;
 
-import org.zinnia.tierlog.core.port.ChunkSink;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BasePage;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.RetentionStore;
@@ -30,20 +30,32 @@ final class HorizonStore implements RetentionStore {
   private final DerivedState state;
   private final LogIndex index;
   private final OutcomeStore outcomes;
-  private final ChunkFile runTimeFile; private final ChunkFile downloadFile;
+  private final EventFiles events;
+  private final SpanMerger merger;
+  private final ChunkFile runTimeFile;
+  private final ChunkFile downloadFile;
 
   /** The base snapshots above the horizon, by height. */
   private final NavigableMap<Long, Base> bases = new TreeMap<>();
 
   private volatile long damagedBaseHeight = -1;
 
-  HorizonStore(Disk disk, SegmentStore store, DerivedState state, OutcomeStore outcomes) {
+  HorizonStore(
+      Disk disk,
+      SegmentStore store,
+      DerivedState state,
+      OutcomeStore outcomes,
+      EventFiles events,
+      SpanMerger merger) {
+    this.merger = merger;
+    this.events = events;
     this.disk = disk;
     this.store = store;
     this.state = state;
     this.index = state.getIndex();
     this.outcomes = outcomes;
-    this.runTimeFile = new ChunkFile(disk, "run-time"); this.downloadFile = new ChunkFile(disk, "base-download");
+    this.runTimeFile = new ChunkFile(disk, "run-time");
+    this.downloadFile = new ChunkFile(disk, "base-download");
     for (String name : disk.listFiles()) {
       long height = BaseFile.parseHeight(name).orElse(0);
       BaseHeader header =
@@ -142,8 +154,7 @@ final class HorizonStore implements RetentionStore {
       deleteBase(horizon.getHeight());
       return false;
     }
-    moveHorizon(header, horizon.expiry(), boundaries);
-    return true;
+    return tryMoveHorizon(header, horizon.expiry(), boundaries);
   }
 
   @Override
@@ -152,27 +163,45 @@ final class HorizonStore implements RetentionStore {
     if (horizon.getHeight() < index.getHorizonHeight() || !canStartAt(horizon.getHeight())) {
       return false;
     }
-    BaseHeader header = writeBase(new Base(horizon.base(), 0), snapshot, 0, 0);
-    if (horizon.getHeight() > index.getHorizonHeight()) {
-      moveHorizon(header, horizon.expiry(), boundaries);
+    BaseHeader header = writeBase(new Base(horizon.base(), readRunTimeMs()), snapshot, 0, 0);
+    if (horizon.getHeight() > index.getHorizonHeight()
+        && !tryMoveHorizon(header, horizon.expiry(), boundaries)) {
+      deleteBase(horizon.getHeight());
+      return false;
     }
-    damagedBaseHeight = -1; downloadFile.deleteDurably(); return true; }
+    damagedBaseHeight = -1;
+    downloadFile.deleteDurably();
+    return true;
+  }
 
-@Override
-public ChunkSink openBaseDownload() { return downloadFile.openDraft(); }
+  @Override
+  public ChunkSink openBaseDownload() {
+    return downloadFile.openDraft();
+  }
 
-  /** A span without a state has no outcomes of its own to continue. */
+  /** A span without a state, or one that is half merged, has no outcomes of its own to continue. */
   private boolean canStartAt(long height) {
     SpanIndex span = index.getSpanAt(height + 1);
     return height <= index.getHeight()
-        && (height > span.getEndHeight() || span.getBase().hasState());
+        && (height > span.getEndHeight()
+            || outcomes.getOutcomesAt(height + 1).getBaseHeight() == span.getOrigin().height());
   }
 
-  private void moveHorizon(
+  private boolean tryMoveHorizon(
       BaseHeader header, OrderCertificate expiry, List<OrderCertificate> boundaries) {
     // The next horizon no longer lists the spans that the current one has dropped.
     deletePrunedFiles();
-    StoredHorizon next = createHorizon(header, expiry, boundaries);
+    synchronized (merger) {
+      // An index checkpoint from before a merge has other spans than the horizon.
+      if (!index.getMergedHeights().isEmpty() || !canStartAt(header.manifest().getHeight())) {
+        return false;
+      }
+      moveHorizon(createHorizon(header, expiry, boundaries));
+    }
+    return true;
+  }
+
+  private void moveHorizon(StoredHorizon next) {
     store.syncSafetyStateCopy();
     next.writeDurably(disk);
     // Execution must find the outcomes ready when it sees the new base, and reads may list a
@@ -227,6 +256,7 @@ public ChunkSink openBaseDownload() { return downloadFile.openDraft(); }
     if (horizon == null) {
       return;
     }
+    events.pruneBelow(horizon.getHeight());
     long position = horizon.base().firstPosition();
     Stream<PartitionedFile> files =
         Stream.concat(
@@ -238,12 +268,13 @@ public ChunkSink openBaseDownload() { return downloadFile.openDraft(); }
             Stream.concat(
                     files.map(PartitionedFile::getFirstPart),
                     Stream.of(
+                        events.getFirstPart(horizon.getHeight()),
                         IndexHistory.getFirstPart(position),
                         SegmentTable.ENDS.getPart(position),
                         SegmentTable.SECRETS.getPart(position)))
                 .collect(Collectors.toMap(FilePart::fileName, FilePart::number)));
     disk.listFiles().stream().filter(pruned::containsLocalFile).forEach(disk::deleteFile);
-    store.getEventStore().pruneBelow(horizon.getHeight());
+
     disk.syncDirectory();
     disk.releaseArchivedFiles(pruned::containsArchivedFile);
   }

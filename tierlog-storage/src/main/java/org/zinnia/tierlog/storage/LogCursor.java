@@ -292,6 +292,7 @@ public final class LogCursor implements BlockSource, CommitReader {
           LogRecord.SpanStartEntry _,
           LogRecord.LeavesEntry _,
           LogRecord.RunsEntry _,
+          LogRecord.MergeEntry _,
           LogRecord.OrphanEntry _ ->
           true;
       default -> false;

@@ -44,6 +44,11 @@ final class LogIndex implements Encodable {
   private Relocations relocations;
   private volatile @Nullable StoredHorizon horizon;
 
+  /** The heights within merged spans after which the positions of commit records decrease. */
+  private volatile List<Long> edgeHeights = List.of();
+
+  private volatile List<Long> mergedHeights = List.of();
+
   /** The nodes of each {@link LogLeaves}. Immutable. */
   private volatile List<AccumulatorFile> gapNodes = List.of();
 
@@ -85,6 +90,7 @@ final class LogIndex implements Encodable {
   /** Makes the log start at {@code next}, whether or not the indexes have reached it. */
   void applyHorizon(StoredHorizon next) {
     horizon = next;
+    edgeHeights = edgeHeights.stream().filter(height -> height > next.getHeight()).toList();
     SpanIndex first =
         spans.stream()
             .filter(span -> span.getOrigin().equals(next.origin()))
@@ -251,7 +257,9 @@ final class LogIndex implements Encodable {
       long baseHeight = span.baseHeight();
       long endHeight = span.endHeight();
       List<Long> edges =
-          Stream.concat(Stream.of(baseHeight, endHeight), relocations.streamEdgeHeights())
+          Stream.concat(
+                  Stream.of(baseHeight, endHeight),
+                  Stream.concat(edgeHeights.stream(), relocations.streamEdgeHeights()))
               .filter(height -> baseHeight <= height && height <= endHeight)
               .distinct()
               .sorted()
@@ -287,7 +295,50 @@ final class LogIndex implements Encodable {
       boundaries =
           concatenate(boundaries, List.of(Objects.requireNonNull(block.getOrderCertificate())));
     }
-    getSpanAt(block.getHeight()).addBlock(position, block);
+    getSpanAt(block.getHeight()).addBlock(IndexedBlock.create(position, block));
+  }
+
+  /**
+   * Changes nothing unless the record continues a merge: damage or pruning may have removed a span
+   * or its blocks.
+   */
+  void applyMerge(LogRecord.MergeEntry merge) {
+    SpanIndex lower = getSpanAt(merge.baseHeight());
+    SpanIndex upper = getSpanAt(merge.baseHeight() + 1);
+    if (lower.equals(upper)
+        || lower.getEndHeight() + 1 != merge.firstHeight()
+        || lower.getEndHeight() + merge.blocks().size() > upper.getEndHeight()) {
+      return;
+    }
+    for (IndexedBlock block : merge.blocks()) {
+      if (block.position() < lower.getLastEntry().position()) {
+        edgeHeights = concatenate(edgeHeights, List.of(lower.getEndHeight()));
+      }
+      lower.addBlock(block);
+    }
+    if (merge.isFinal() && lower.getEndHeight() == upper.getEndHeight()) {
+      spans = spans.stream().filter(span -> !span.equals(upper)).toList();
+      mergedHeights = concatenate(mergedHeights, List.of(merge.baseHeight()));
+    }
+  }
+
+  /** Returns the base heights of the merged spans whose files may still exist. */
+  List<Long> getMergedHeights() {
+    return mergedHeights;
+  }
+
+  void clearMergedHeights() {
+    mergedHeights = List.of();
+  }
+
+  void encodeMerges(Encoder out) {
+    out.writeList(edgeHeights, Encoder::writeLong).writeList(mergedHeights, Encoder::writeLong);
+  }
+
+  /** Restores what {@link #encodeMerges} wrote, before the indexes are used. */
+  void decodeMerges(Decoder in) {
+    edgeHeights = in.readList(Integer.MAX_VALUE, Decoder::readLong);
+    mergedHeights = in.readList(Integer.MAX_VALUE, Decoder::readLong);
   }
 
   /**

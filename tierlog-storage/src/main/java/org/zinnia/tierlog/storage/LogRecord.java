@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.List;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
@@ -38,6 +39,15 @@ sealed interface LogRecord {
 
   /** Marks an earlier batch as a copy of a peer's orphan. */
   record OrphanEntry(UncommittedState.StoredProposal batch) implements LogRecord {}
+
+  /**
+   * Extends the span below the one at {@code baseHeight} by blocks that the latter has. See {@link
+   * SpanMerger}.
+   *
+   * @param isFinal whether it then replaces that span, if both end at the same block
+   */
+  record MergeEntry(long baseHeight, long firstHeight, List<IndexedBlock> blocks, boolean isFinal)
+      implements LogRecord {}
 
   record SafetyEntry(SafetyState state) implements LogRecord {}
 }

@@ -12,6 +12,8 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  *
  * @param baseLogSize the log index of the first outcome
  * @param lostLeaves leaf {@code i} has no outcomes if this set contains {@code i + 1}
+ * @param mergedHeight the later spans whose base is at most this high have their outcomes and
+ *     snapshot here too
  */
 record OutcomeCheckpoint(
     long baseHeight,
@@ -19,7 +21,8 @@ record OutcomeCheckpoint(
     MerkleAccumulator baseAccumulator,
     MerkleAccumulator accumulator,
     long dataBytes,
-    HeightRanges lostLeaves)
+    HeightRanges lostLeaves,
+    long mergedHeight)
     implements Encodable {
   /** The two copies, in the order in which they are written. */
   static final List<String> FILE_NAMES =
@@ -32,20 +35,26 @@ record OutcomeCheckpoint(
         base.outcomeAccumulator(),
         accumulator,
         dataBytes,
-        new HeightRanges());
+        new HeightRanges(),
+        0);
   }
 
   static OutcomeCheckpoint decode(Decoder in) {
-    OutcomeCheckpoint checkpoint =
-        new OutcomeCheckpoint(
-            in.readLong(),
-            in.readLong(),
-            MerkleAccumulator.decode(in),
-            MerkleAccumulator.decode(in),
-            in.readLong(),
-            new HeightRanges());
-    checkpoint.lostLeaves.decodeRanges(in);
-    return checkpoint;
+    // A checkpoint of release 0.3.0 lacks the last field.
+    return new OutcomeCheckpoint(
+        in.readLong(),
+        in.readLong(),
+        MerkleAccumulator.decode(in),
+        MerkleAccumulator.decode(in),
+        in.readLong(),
+        decodeRanges(in),
+        in.hasRemaining() ? in.readLong() : 0);
+  }
+
+  private static HeightRanges decodeRanges(Decoder in) {
+    HeightRanges ranges = new HeightRanges();
+    ranges.decodeRanges(in);
+    return ranges;
   }
 
   @Override
@@ -55,6 +64,7 @@ record OutcomeCheckpoint(
         .write(baseAccumulator)
         .write(accumulator)
         .writeLong(dataBytes)
-        .write(lostLeaves);
+        .write(lostLeaves)
+        .writeLong(mergedHeight);
   }
 }

@@ -61,6 +61,9 @@ final class OutcomeStore implements OutcomeTransfer {
     OutcomeCheckpoint.FILE_NAMES.forEach(
         kind -> baseHeights.addAll(SpanBase.listBaseHeights(reporter.disk(), kind)));
     for (long height : baseHeights) {
+      if (isMerged(height)) {
+        continue;
+      }
       SpanOutcomes outcomes =
           SpanOutcomes.open(
               reporter,
@@ -340,7 +343,27 @@ final class OutcomeStore implements OutcomeTransfer {
   }
 
   private Stream<SpanBase> streamBasesWithState() {
-    return index.getSpans().stream().map(SpanIndex::getOrigin).filter(SpanBase::hasState);
+    return index.getSpans().stream()
+        .map(SpanIndex::getOrigin)
+        .filter(base -> base.hasState() && !isMerged(base.height()));
+  }
+
+  private boolean isMerged(long baseHeight) {
+    return outcomesByBaseHeight.headMap(baseHeight).values().stream()
+        .anyMatch(lower -> lower.getMergedHeight() >= baseHeight);
+  }
+
+  /**
+   * Makes {@code lower} take over from {@code upper}, whose leaves it has copied. Only the
+   * execution thread calls it.
+   */
+  void mergeSpans(SpanOutcomes lower, SpanOutcomes upper) {
+    lower.replaceSpan(upper);
+    removeMergedSpans();
+  }
+
+  void removeMergedSpans() {
+    outcomesByBaseHeight.keySet().removeIf(this::isMerged);
   }
 
   private SpanBase getLastBase() {
@@ -348,7 +371,7 @@ final class OutcomeStore implements OutcomeTransfer {
   }
 
   private SpanOutcomes getLastOutcomes() {
-    return getOutcomes(getLastBase());
+    return getOutcomesAt(Long.MAX_VALUE);
   }
 
   private SpanOutcomes getOutcomes(SpanBase base) {

@@ -30,14 +30,16 @@ record PrunedFiles(StoredHorizon horizon, Map<String, Long> firstParts) {
         height -> height < horizon.origin().height());
   }
 
+  static boolean isSpanFile(String name, LongPredicate isBaseHeight) {
+    return SPAN_FILE.matcher(name).matches() && isBaseHeight.test(SpanBase.parseBaseHeight(name));
+  }
+
   private boolean containsFile(String name, LongPredicate isDroppedSpan) {
     FilePart part = FilePart.parseName(name);
     Long firstNumber = part == null ? null : firstParts.get(part.fileName());
     if (part != null && firstNumber != null) {
       return part.number() < firstNumber;
     }
-    return SPAN_FILE.matcher(name).matches()
-        ? isDroppedSpan.test(SpanBase.parseBaseHeight(name))
-        : horizon.supersedesFile(name);
+    return isSpanFile(name, isDroppedSpan) || horizon.supersedesFile(name);
   }
 }

@@ -49,6 +49,7 @@ final class RecordCodec {
   private static final int LEAVES = 9;
   private static final int RUNS = 10;
   private static final int ORPHAN = 11;
+  private static final int MERGE = 12;
 
   private RecordCodec() {}
 
@@ -74,6 +75,12 @@ final class RecordCodec {
               .writeList(runs.batches(), RecordCodec::encodeBatch)
               .writeList(runs.runs(), RecordCodec::encodeRun);
       case LogRecord.OrphanEntry orphan -> out.writeByte(ORPHAN).write(orphan.batch());
+      case LogRecord.MergeEntry merge ->
+          out.writeByte(MERGE)
+              .writeLong(merge.baseHeight())
+              .writeLong(merge.firstHeight())
+              .writeList(merge.blocks())
+              .writeBoolean(merge.isFinal());
       case BlockEntry(Proposal proposal) -> out.writeByte(BLOCK).write(proposal);
       case CommitEntry(CommittedBlock block) -> encodeCommit(out.writeByte(COMMIT), block);
       case SafetyEntry(SafetyState state) -> out.writeByte(SAFETY_STATE).write(state);
@@ -101,8 +108,14 @@ final class RecordCodec {
                   in.readList(Integer.MAX_VALUE, RecordCodec::decodeBatch),
                   in.readList(Integer.MAX_VALUE, RecordCodec::decodeRun)));
       case ORPHAN -> new LogRecord.OrphanEntry(UncommittedState.StoredProposal.decode(in));
+      case MERGE ->
+          new LogRecord.MergeEntry(
+              in.readLong(),
+              in.readLong(),
+              in.readList(Integer.MAX_VALUE, IndexedBlock::decode),
+              in.readBoolean());
       case SPAN_START -> new SpanStartEntry(SpanStart.decode(in));
-      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + ORPHAN);
+      default -> throw new DecodeException("record kind is " + kind + ", expected 1 to " + MERGE);
     };
   }
 

@@ -71,6 +71,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final SegmentCheck segmentCheck;
   private final LogSalvage salvage;
   private final HorizonStore horizons;
+  private final SpanMerger merger;
   private volatile RecoveredState recoveredState;
 
   /** Guards {@link #tailSize} and the order of appends. No I/O is done under it. */
@@ -131,7 +132,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       segmentCheck = new SegmentCheck(disk, state, isolator);
       salvage = new LogSalvage(disk, state, log, snapshots);
       restoreSafetyCopy();
-      horizons = new HorizonStore(disk, this, state, outcomes);
+      merger = new SpanMerger(disk, this, state.getIndex(), outcomes);
+      horizons = new HorizonStore(disk, this, state, outcomes, events, merger);
       if (tailSize.isCheckpointDue(options)) {
         writeCheckpoint();
       }
@@ -730,6 +732,15 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       enqueueRecord(new SafetyEntry(state.getSafetyState()));
     }
     sync();
+  }
+
+  @Override
+  public boolean tryMergeSpans() {
+    return merger.runStep();
+  }
+
+  void appendMerge(LogRecord.MergeEntry merge) {
+    appendRecord(merge);
   }
 
   void applyHorizon(StoredHorizon horizon) {

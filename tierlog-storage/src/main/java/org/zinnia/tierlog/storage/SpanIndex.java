@@ -6,14 +6,11 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BelowHorizonException;
-import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
@@ -93,12 +90,12 @@ final class SpanIndex implements Encodable {
     return List.of(heights, nodes.getFile(), streams.getFile());
   }
 
-  synchronized void addBlock(long position, CommittedBlock block) {
-    if (!block.runs().isEmpty()) {
-      nodes.appendLeaf(Run.computeBlockRoot(block.runs().stream().map(StoredRun::run).toList()));
+  synchronized void addBlock(IndexedBlock block) {
+    if (block.leaf() != null) {
+      nodes.appendLeaf(block.leaf());
     }
-    streams.addBlock(block.getHeight(), block.runs());
-    lastEntry = new HeightEntry(position, block.getCheckpoint().logSize(), nodes.getLeafCount());
+    streams.addBlock(getEndHeight() + 1, block.ranges());
+    lastEntry = new HeightEntry(block.position(), block.logSize(), nodes.getLeafCount());
     heights.appendEntry(lastEntry);
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.PrimitiveIterator;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -50,6 +51,7 @@ final class SpanOutcomes {
 
   private long dataBytes;
   private boolean isSyncDue;
+  private volatile long mergedHeight;
   private volatile @Nullable SnapshotHeader snapshot;
 
   /** The state at the horizon, if that has replaced the base. */
@@ -81,6 +83,7 @@ final class SpanOutcomes {
     this.snapshotFile = getFile(disk, baseHeight, SNAPSHOT_FILE);
     this.lostLeaves = checkpoint.lostLeaves();
     this.dataBytes = checkpoint.dataBytes();
+    this.mergedHeight = checkpoint.mergedHeight();
   }
 
   /** Starts from the span's base, without reading or writing anything. */
@@ -139,7 +142,8 @@ final class SpanOutcomes {
               checkpoint.baseAccumulator(),
               header.accumulator(),
               header.dataBytes(),
-              checkpoint.lostLeaves());
+              checkpoint.lostLeaves(),
+              checkpoint.mergedHeight());
       areLossesUnknown = true;
     }
     SpanOutcomes outcomes = new SpanOutcomes(reporter, baseHeight, indexBufferBytes, checkpoint);
@@ -175,7 +179,13 @@ final class SpanOutcomes {
             baseHeight,
             indexBufferBytes,
             new OutcomeCheckpoint(
-                baseHeight, baseLogSize, originAccumulator, accumulator, dataBytes, lostLeaves));
+                baseHeight,
+                baseLogSize,
+                originAccumulator,
+                accumulator,
+                dataBytes,
+                lostLeaves,
+                mergedHeight));
     truncated.snapshot = snapshot;
     SpanBase base = prunedBase;
     if (base != null) {
@@ -231,6 +241,44 @@ final class SpanOutcomes {
                     ? offsets.readEntry(getEntryIndex(leafIndex)).readLong()
                     : data.getFirstOffset())
         .reduce(dataBytes, Math::min);
+  }
+
+  long getMergedHeight() {
+    return mergedHeight;
+  }
+
+  /** Appends the next leaf of {@code upper}, and returns false if it has none. */
+  boolean tryCopyLeaf(SpanOutcomes upper) {
+    long leafIndex = nodes.getLeafCount();
+    if (!upper.hasOutcomes(leafIndex)) {
+      return false;
+    }
+    writeLeaf(
+        leafIndex,
+        Objects.requireNonNull(upper.nodes.findNode(0, leafIndex)),
+        upper.readOutcomes(leafIndex));
+    return true;
+  }
+
+  /** Durably replaces {@code upper}, whose leaves it has copied. */
+  void replaceSpan(SpanOutcomes upper) {
+    List<Bytes> chunks = upper.readSnapshot();
+    if (!chunks.isEmpty()) {
+      writeSnapshot(upper.getSnapshotHeight(), upper.getResumePoint(), chunks);
+    }
+    synchronized (this) {
+      mergedHeight = Math.max(upper.baseHeight, upper.mergedHeight);
+      isSyncDue = true;
+      sync();
+    }
+  }
+
+  /** Lets a read or a scrub that is in progress survive the deletion of the files. */
+  synchronized void releaseFiles() {
+    nodes.pruneTo(nodes.getLatestAccumulator());
+    offsets.pruneBelow(offsets.getEntryCount());
+    data.pruneBelow(dataBytes);
+    isSyncDue = false;
   }
 
   long getFirstOffset() {
@@ -425,7 +473,8 @@ final class SpanOutcomes {
         originAccumulator,
         nodes.getLatestAccumulator(),
         dataBytes,
-        lostLeaves);
+        lostLeaves,
+        mergedHeight);
   }
 
   synchronized void writeSnapshot(

@@ -8,11 +8,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Span;
-import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
@@ -83,16 +81,15 @@ final class StreamIndex implements Encodable {
     return nextSequences;
   }
 
-  void addBlock(long height, List<StoredRun> runs) {
+  void addBlock(long height, List<IndexedBlock.SequenceRange> ranges) {
     long firstEntryIndex = file.getEntryCount();
-    for (StoredRun stored : runs) {
-      Run run = stored.run();
-      Head head = heads.get(run.bundle().stream());
+    for (IndexedBlock.SequenceRange range : ranges) {
+      Head head = heads.get(range.stream());
       Link newest = head == null ? null : head.newest();
       if (newest == null || newest.entryIndex() < firstEntryIndex) {
-        newest = appendEntry(height, run.getFirstSequence(), newest);
+        newest = appendEntry(height, range.firstSequence(), newest);
       }
-      heads.put(run.bundle().stream(), new Head(run.bundle().getEndSequence(), newest));
+      heads.put(range.stream(), new Head(range.endSequence(), newest));
     }
   }
 

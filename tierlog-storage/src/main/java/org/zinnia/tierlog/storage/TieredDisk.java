@@ -2,12 +2,13 @@ package org.zinnia.tierlog.storage;
 
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -41,6 +42,7 @@ public final class TieredDisk extends ForwardingDisk {
 
   static final String LINK_PREFIX = "archive-";
   private static final int COPY_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_RELEASES = 16;
 
   private static final Pattern LINK_NAME =
       Pattern.compile(LINK_PREFIX + "([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
@@ -54,8 +56,7 @@ public final class TieredDisk extends ForwardingDisk {
   private final OwnSegments ownSegments;
   private final ArchivedParts parts;
   private volatile @Nullable StoredHorizon horizon;
-  private final AtomicReference<@Nullable Predicate<String>> releasedFiles =
-      new AtomicReference<>();
+  private final Deque<Predicate<String>> releasedFiles = new ConcurrentLinkedDeque<>();
   private volatile ReadRunner archiveReads = Supplier::get;
 
   /** The start of the newest segment. Those below it are sealed. */
@@ -131,7 +132,13 @@ public final class TieredDisk extends ForwardingDisk {
 
   @Override
   public void releaseArchivedFiles(Predicate<String> isPruned) {
-    releasedFiles.set(isPruned);
+    if (archiveOpener != null) {
+      releasedFiles.add(isPruned);
+    }
+    // A later horizon also releases the files of an earlier one.
+    if (releasedFiles.size() > MAX_QUEUED_RELEASES) {
+      releasedFiles.poll();
+    }
   }
 
   @Override
@@ -284,10 +291,10 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   /**
-   * Holds the last argument of {@link #releaseArchivedFiles} until the archiver has deleted those
+   * Holds the arguments of {@link #releaseArchivedFiles} until the archiver has deleted those
    * files.
    */
-  AtomicReference<@Nullable Predicate<String>> getReleasedFiles() {
+  Deque<Predicate<String>> getReleasedFiles() {
     return releasedFiles;
   }
 

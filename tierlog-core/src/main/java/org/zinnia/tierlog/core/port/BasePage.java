@@ -13,12 +13,17 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param nextCursor names the next page to the same store. It is 0 after the last page, and the
  *     cursor 0 names the first
  */
-public record BasePage(Bytes bytes, boolean endsChunk, int laterChunkCount, long nextCursor) implements Encodable {
+public record BasePage(Bytes bytes, boolean endsChunk, int laterChunkCount, long nextCursor)
+    implements Encodable {
   public static final int MAX_BYTES = 1 << 20;
 
   public BasePage {
     Checks.checkRange(
-        "page size in bytes", bytes.getLength(), endsChunk ? 0 : MAX_BYTES, MAX_BYTES); Checks.checkArgument((nextCursor == 0) == (endsChunk && laterChunkCount == 0), "nextCursor is %d, expected 0 only after the last page", nextCursor);
+        "page size in bytes", bytes.getLength(), endsChunk ? 0 : MAX_BYTES, MAX_BYTES);
+    Checks.checkArgument(
+        (nextCursor == 0) == (endsChunk && laterChunkCount == 0),
+        "nextCursor is %d, expected 0 only after the last page",
+        nextCursor);
   }
 
   public static BasePage decode(Decoder in) {

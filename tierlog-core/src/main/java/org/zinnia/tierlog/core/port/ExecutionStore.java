@@ -69,6 +69,12 @@ public interface ExecutionStore {
 
   RetentionStore getRetention();
 
+  /**
+   * Does a bounded step of merging spans whose history is complete, and returns false if there is
+   * none to do.
+   */
+  boolean tryMergeSpans();
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 

@@ -51,9 +51,9 @@ public interface RetentionStore {
       Horizon horizon, List<OrderCertificate> boundaries, CertifiedSnapshot snapshot);
 
   /** Starts the download of the state for {@link #tryInstallHorizon}, and ends any earlier one. */
-ChunkSink openBaseDownload();
+  ChunkSink openBaseDownload();
 
-/** Deletes the local files that hold only history below the horizon. */
+  /** Deletes the local files that hold only history below the horizon. */
   void deletePrunedFiles();
 
   /**

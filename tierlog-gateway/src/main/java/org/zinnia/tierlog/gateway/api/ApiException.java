@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.api;
 
-import org.zinnia.tierlog.client.PrunedHistoryException;
 import java.lang.System.Logger;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.gateway.access.ForbiddenException;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
 
@@ -47,7 +47,12 @@ public final class ApiException extends RuntimeException {
   /** Classifies what an operation has thrown, and logs it if it is a defect. */
   public static ApiException fromFailure(RuntimeException failure) {
     return switch (failure) {
-      case ApiException known -> known; case PrunedHistoryException pruned -> new ApiException(Kind.OUTCOME_UNKNOWN, pruned.getMessage() + ". A payment there was saved, and is never made again under its key");
+      case ApiException known -> known;
+      case PrunedHistoryException pruned ->
+          new ApiException(
+              Kind.OUTCOME_UNKNOWN,
+              pruned.getMessage()
+                  + ". A payment there was saved, and is never made again under its key");
       case ForbiddenException denial ->
           new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
@@ -100,7 +105,7 @@ public final class ApiException extends RuntimeException {
     return switch (cause) {
       case IllegalArgumentException invalid -> fromFailure(invalid);
       case PrunedHistoryException pruned -> fromFailure(pruned);
-case WriterOverloadedException _ ->
+      case WriterOverloadedException _ ->
           new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
       default ->
           new ApiException(Kind.UNAVAILABLE, cause.getMessage() + "; repeat the same request");

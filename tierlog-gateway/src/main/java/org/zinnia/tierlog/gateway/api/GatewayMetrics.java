@@ -66,9 +66,14 @@ public final class GatewayMetrics {
     access.getTls().ifPresent(this::registerExpiries);
   }
 
-  public void registerCheckpoints(BooleanSupplier hasFailed) { registerFlag("tierlog_gateway_checkpoint_failed", "1 if the last attempt to checkpoint the key table has failed.", hasFailed); }
+  public void registerCheckpoints(BooleanSupplier hasFailed) {
+    registerFlag(
+        "tierlog_gateway_checkpoint_failed",
+        "1 if the last attempt to checkpoint the key table has failed.",
+        hasFailed);
+  }
 
-/** Records a request that began at {@code startNs} on {@link System#nanoTime}. */
+  /** Records a request that began at {@code startNs} on {@link System#nanoTime}. */
   public void recordRequest(String operation, String status, long startNs) {
     requestSeconds.labelValues(operation, status).observe((System.nanoTime() - startNs) / 1e9);
   }

@@ -1,22 +1,26 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import java.util.Comparator;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import org.zinnia.tierlog.protocol.Checks;
-import java.io.OutputStream;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.List;
-import org.zinnia.tierlog.protocol.SmallFiles;
-import java.util.stream.Stream;
-import java.util.concurrent.ThreadLocalRandom;
-import java.nio.file.StandardCopyOption;
-/** A member's {@link CheckpointFile}s, each named by the log index of its digest. Several gateways may share the directory. */
+
+/**
+ * A member's {@link CheckpointFile}s, each named by the log index of its digest. Several gateways
+ * may share the directory.
+ */
 public final class CheckpointDirectory implements CheckpointSource {
   private static final String SUFFIX = ".checkpoint";
   private static final String DRAFT_SUFFIX = ".draft";
@@ -35,23 +39,38 @@ public final class CheckpointDirectory implements CheckpointSource {
 
   /** Returns the checkpoints, newest first. */
   List<CheckpointFile> listFiles() throws IOException {
-    return listNumbers(SUFFIX).stream().map(index -> new CheckpointFile(resolvePath(index, SUFFIX))).toList();
+    return listNumbers(SUFFIX).stream()
+        .map(index -> new CheckpointFile(resolvePath(index, SUFFIX)))
+        .toList();
   }
 
-  /** Deletes any earlier draft, whose writer has ended or been replaced, and returns an unused name. */
+  /**
+   * Deletes any earlier draft, whose writer has ended or been replaced, and returns an unused name.
+   */
   CheckpointFile createDraft() throws IOException {
-    for (long number : listNumbers(DRAFT_SUFFIX)) { Files.deleteIfExists(resolvePath(number, DRAFT_SUFFIX)); }
-    return new CheckpointFile(resolvePath(ThreadLocalRandom.current().nextLong(1L << 56), DRAFT_SUFFIX));
+    for (long number : listNumbers(DRAFT_SUFFIX)) {
+      Files.deleteIfExists(resolvePath(number, DRAFT_SUFFIX));
+    }
+    return new CheckpointFile(
+        resolvePath(ThreadLocalRandom.current().nextLong(1L << 56), DRAFT_SUFFIX));
   }
 
   void publishDraft(CheckpointFile draft, long index) throws IOException {
-    SmallFiles.syncParentDirectory(Files.move(draft.path(), resolvePath(index, SUFFIX), StandardCopyOption.ATOMIC_MOVE));
-    for (long older : listNumbers(SUFFIX).stream().filter(other -> other <= index).skip(KEPT_FILE_COUNT).toList()) {
+    SmallFiles.syncParentDirectory(
+        Files.move(draft.path(), resolvePath(index, SUFFIX), StandardCopyOption.ATOMIC_MOVE));
+    for (long older :
+        listNumbers(SUFFIX).stream()
+            .filter(other -> other <= index)
+            .skip(KEPT_FILE_COUNT)
+            .toList()) {
       Files.deleteIfExists(resolvePath(older, SUFFIX));
     }
   }
 
-  /** Gives a checkpoint that is proven unusable another name, so that it does not pass for the newest one. */
+  /**
+   * Gives a checkpoint that is proven unusable another name, so that it does not pass for the
+   * newest one.
+   */
   void setAside(CheckpointFile file) throws IOException {
     Files.move(file.path(), Path.of(file.path() + ".invalid"), StandardCopyOption.REPLACE_EXISTING);
   }
@@ -59,22 +78,31 @@ public final class CheckpointDirectory implements CheckpointSource {
   @Override
   public CheckpointSource.Page readPage(long offset) throws IOException {
     List<Long> indexes = listNumbers(SUFFIX);
-    return indexes.isEmpty() ? NONE.readPage(offset)
-        : new CheckpointSource.Page(indexes.getFirst(), Bytes.wrap(MoreFiles.asByteSource(resolvePath(indexes.getFirst(), SUFFIX)).slice(offset, CheckpointSource.Page.MAX_BYTES).read()));
+    return indexes.isEmpty()
+        ? NONE.readPage(offset)
+        : new CheckpointSource.Page(
+            indexes.getFirst(),
+            Bytes.wrap(
+                MoreFiles.asByteSource(resolvePath(indexes.getFirst(), SUFFIX))
+                    .slice(offset, CheckpointSource.Page.MAX_BYTES)
+                    .read()));
   }
 
   /** Copies the checkpoint of {@code source}, unless this directory has it. */
   void copyFrom(CheckpointSource source) throws IOException {
     CheckpointSource.Page page = source.readPage(0);
     long index = page.index();
-    if (index < 0 || listNumbers(SUFFIX).contains(index)) { return; }
+    if (index < 0 || listNumbers(SUFFIX).contains(index)) {
+      return;
+    }
     CheckpointFile draft = createDraft();
     try (OutputStream out = Files.newOutputStream(draft.path())) {
       for (long offset = 0; !page.bytes().isEmpty(); ) {
         out.write(page.bytes().toArray());
         offset += page.bytes().getLength();
         page = source.readPage(offset);
-        Checks.checkState(page.index() == index, "the writer has replaced its checkpoint during the copy");
+        Checks.checkState(
+            page.index() == index, "the writer has replaced its checkpoint during the copy");
       }
     }
     publishDraft(draft, index);
@@ -82,12 +110,19 @@ public final class CheckpointDirectory implements CheckpointSource {
 
   /** Returns the numbers in the names of the member's files with {@code suffix}, highest first. */
   private List<Long> listNumbers(String suffix) throws IOException {
-    Pattern pattern = Pattern.compile(Pattern.quote(prefix) + "([0-9]{1,18})" + Pattern.quote(suffix));
+    Pattern pattern =
+        Pattern.compile(Pattern.quote(prefix) + "([0-9]{1,18})" + Pattern.quote(suffix));
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths.map(path -> pattern.matcher(path.getFileName().toString())).filter(Matcher::matches)
-          .map(match -> Long.valueOf(match.group(1))).sorted(Comparator.reverseOrder()).toList();
+      return paths
+          .map(path -> pattern.matcher(path.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(match -> Long.valueOf(match.group(1)))
+          .sorted(Comparator.reverseOrder())
+          .toList();
     }
   }
 
-  private Path resolvePath(long number, String suffix) { return directory.resolve(prefix + number + suffix); }
+  private Path resolvePath(long number, String suffix) {
+    return directory.resolve(prefix + number + suffix);
+  }
 }

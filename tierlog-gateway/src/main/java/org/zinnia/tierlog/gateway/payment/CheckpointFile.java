@@ -1,28 +1,30 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.Checks;
-import java.util.List;
-import java.util.Iterator;
-import java.util.function.Consumer;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.Files;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Encoder;
-import java.nio.channels.FileChannel;
-import com.google.common.io.MoreFiles;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.google.common.hash.Hashing;
 import com.google.common.hash.HashingInputStream;
 import com.google.common.hash.HashingOutputStream;
 import com.google.common.io.ByteSource;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import com.google.common.io.MoreFiles;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+
 /**
- * A copy of a key table. The receipt of the record that orders its digest proves it, even after that record has been pruned.
+ * A copy of a key table. The receipt of the record that orders its digest proves it, even after
+ * that record has been pruned.
  *
  * <pre>
  * file    = content | receipt | length of the receipt (4)
@@ -41,7 +43,8 @@ record CheckpointFile(Path path) {
 
   /** Creates the file without its receipt, and returns the digest of its content. */
   Bytes writeContent(Header header, Iterator<Row> rows) throws IOException {
-    try (HashingOutputStream hashing = new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(path));
+    try (HashingOutputStream hashing =
+            new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(path));
         DataOutputStream out = new DataOutputStream(new BufferedOutputStream(hashing))) {
       byte[] summary = header.summary().toBytes().toArray();
       out.writeLong(header.logTerm());
@@ -49,7 +52,10 @@ record CheckpointFile(Path path) {
       out.write(summary);
       while (rows.hasNext()) {
         Row row = rows.next();
-        for (Bytes field : List.of(row.key(), row.value())) { out.writeByte(field.getLength()); out.write(field.toArray()); }
+        for (Bytes field : List.of(row.key(), row.value())) {
+          out.writeByte(field.getLength());
+          out.write(field.toArray());
+        }
       }
       out.writeByte(0);
       out.flush();
@@ -59,37 +65,51 @@ record CheckpointFile(Path path) {
 
   /** Completes and syncs the file. */
   void appendReceipt(Bytes receipt) throws IOException {
-    Files.write(path, new Encoder().writeFixedBytes(receipt).writeInt(receipt.getLength()).toBytes().toArray(), StandardOpenOption.APPEND);
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) { channel.force(true); }
+    Files.write(
+        path,
+        new Encoder().writeFixedBytes(receipt).writeInt(receipt.getLength()).toBytes().toArray(),
+        StandardOpenOption.APPEND);
+    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      channel.force(true);
+    }
   }
 
   Bytes readReceipt() throws IOException {
     ByteSource file = MoreFiles.asByteSource(path);
     long endOffset = file.size() - Integer.BYTES;
     int length = new Decoder(Bytes.wrap(file.slice(endOffset, Integer.BYTES).read())).readInt();
-    Checks.checkRange("size of the receipt in bytes", length, 1, Math.min(endOffset, MAX_FIELD_BYTES));
+    Checks.checkRange(
+        "size of the receipt in bytes", length, 1, Math.min(endOffset, MAX_FIELD_BYTES));
     return Bytes.wrap(file.slice(endOffset - length, length).read());
   }
 
   /** Returns the header without checking it. */
   Header readHeader() throws IOException {
-    try (DataInputStream in = new DataInputStream(Files.newInputStream(path))) { return readHeader(in); }
+    try (DataInputStream in = new DataInputStream(Files.newInputStream(path))) {
+      return readHeader(in);
+    }
   }
 
   private static Header readHeader(DataInputStream in) throws IOException {
     long logTerm = in.readLong();
     int length = in.readInt();
     Checks.checkRange("size of the summary in bytes", length, 1, MAX_FIELD_BYTES);
-    return new Header(logTerm, Decoder.decodeAll(Bytes.wrap(in.readNBytes(length)), TableSummary::decode));
+    return new Header(
+        logTerm, Decoder.decodeAll(Bytes.wrap(in.readNBytes(length)), TableSummary::decode));
   }
 
   /** Passes each row to {@code consumer}, and then returns the digest of the content. */
   Bytes readRows(Consumer<Row> consumer) throws IOException {
-    try (HashingInputStream hashing = new HashingInputStream(Hashing.sha256(), new BufferedInputStream(Files.newInputStream(path)));
+    try (HashingInputStream hashing =
+            new HashingInputStream(
+                Hashing.sha256(), new BufferedInputStream(Files.newInputStream(path)));
         DataInputStream in = new DataInputStream(hashing)) {
       readHeader(in);
       for (int length = in.readUnsignedByte(); length > 0; length = in.readUnsignedByte()) {
-        consumer.accept(new Row(Bytes.wrap(in.readNBytes(length)), Bytes.wrap(in.readNBytes(in.readUnsignedByte()))));
+        consumer.accept(
+            new Row(
+                Bytes.wrap(in.readNBytes(length)),
+                Bytes.wrap(in.readNBytes(in.readUnsignedByte()))));
       }
       return Bytes.wrap(hashing.hash().asBytes());
     }

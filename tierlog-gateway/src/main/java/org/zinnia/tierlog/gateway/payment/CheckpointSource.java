@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.io.IOException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+
 /** The newest checkpoint of a gateway's key table. Nothing that it returns is trusted. */
 @FunctionalInterface
 public interface CheckpointSource {

@@ -9,8 +9,8 @@ record EncodedPayment(
   /** Identifies a pending cutoff record. No caller's key is empty. */
   static final String CUTOFF_KEY = "";
 
-/** Identifies a pending checkpoint record. No caller's key has an outer space. */
-static final String CHECKPOINT_KEY = " ";
+  /** Identifies a pending checkpoint record. No caller's key has an outer space. */
+  static final String CHECKPOINT_KEY = " ";
 
   static EncodedPayment encodeCutoff(long cutoffMs) {
     return new EncodedPayment(

@@ -28,7 +28,8 @@ public record GatewayRecord(
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
 
   private static final int ENVELOPE_BYTES = 13;
-private static final int MAX_ENVELOPE_AND_KEY_BYTES = ENVELOPE_BYTES + Integer.BYTES + Payment.MAX_KEY_LENGTH;
+  private static final int MAX_ENVELOPE_AND_KEY_BYTES =
+      ENVELOPE_BYTES + Integer.BYTES + Payment.MAX_KEY_LENGTH;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What a record means to {@link KeyRecovery}. */
@@ -41,8 +42,8 @@ private static final int MAX_ENVELOPE_AND_KEY_BYTES = ENVELOPE_BYTES + Integer.B
     /** The member's gateways forget, and refuse, the {@link DatedKeys} below its timestamp. */
     CUTOFF('T'),
 
-/** Holds the digest of a {@link CheckpointFile}. */
-CHECKPOINT('K'),
+    /** Holds the digest of a {@link CheckpointFile}. */
+    CHECKPOINT('K'),
     /** Releases before 0.4.0 fenced a stream with the last three kinds, which hold no key. */
     CLAIM('C'),
 
@@ -92,13 +93,20 @@ CHECKPOINT('K'),
         .toBytes();
   }
 
-  static Bytes encodeCheckpoint(Bytes digest, long timestampMs) { return writeEnvelope(new Encoder(), Kind.CHECKPOINT, timestampMs).writeFixedBytes(digest).toBytes(); }
+  static Bytes encodeCheckpoint(Bytes digest, long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.CHECKPOINT, timestampMs)
+        .writeFixedBytes(digest)
+        .toBytes();
+  }
 
-/** Returns empty unless {@code instruction} is a {@link Kind#CHECKPOINT}. */
-static Optional<Bytes> parseCheckpointDigest(Bytes instruction) {
-return parse(instruction).filter(parsed -> parsed.kind() == Kind.CHECKPOINT).map(_ -> instruction.slice(ENVELOPE_BYTES, instruction.getLength() - ENVELOPE_BYTES)); }
+  /** Returns empty unless {@code instruction} is a {@link Kind#CHECKPOINT}. */
+  static Optional<Bytes> parseCheckpointDigest(Bytes instruction) {
+    return parse(instruction)
+        .filter(parsed -> parsed.kind() == Kind.CHECKPOINT)
+        .map(_ -> instruction.slice(ENVELOPE_BYTES, instruction.getLength() - ENVELOPE_BYTES));
+  }
 
-/** Returns empty for an instruction that no gateway wrote. */
+  /** Returns empty for an instruction that no gateway wrote. */
   public static Optional<GatewayRecord> parse(Bytes instruction) {
     try {
       if (hasMagicAt(instruction, 0)) {

@@ -1,29 +1,31 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.nio.file.Files;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import java.util.Collections;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import org.zinnia.tierlog.protocol.Checks;
-import java.util.function.Function;
-import org.zinnia.tierlog.client.InstructionId;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Optional;
-import java.util.Map;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
-import org.zinnia.tierlog.client.LogEntry;
-import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
-import java.io.EOFException;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+
 /**
- * Keeps a key table recoverable from a log that is pruned. The writer copies the table to a file and orders its digest. A gateway
- * whose table lacks a record that no replica serves takes the keys from such a file. Thread-safe.
+ * Keeps a key table recoverable from a log that is pruned. The writer copies the table to a file
+ * and orders its digest. A gateway whose table lacks a record that no replica serves takes the keys
+ * from such a file. Thread-safe.
  */
 public final class KeyCheckpoints {
   private static final System.Logger LOGGER = System.getLogger(KeyCheckpoints.class.getName());
@@ -41,7 +43,10 @@ public final class KeyCheckpoints {
     /** Returns a receipt file of an ordered instruction, which needs only the genesis. */
     CompletableFuture<Bytes> fetchReceipt(InstructionId id);
 
-    /** Returns what a receipt file proves, or throws {@link InvalidProofException} or {@link IllegalArgumentException}. */
+    /**
+     * Returns what a receipt file proves, or throws {@link InvalidProofException} or {@link
+     * IllegalArgumentException}.
+     */
     LogEntry verifyReceipt(Bytes receipt);
   }
 
@@ -53,7 +58,8 @@ public final class KeyCheckpoints {
   private volatile OptionalLong lastAttemptNs = OptionalLong.empty();
   private volatile boolean hasFailed;
 
-  public KeyCheckpoints(ReceiptAccess log, int member, RocksKeyTable table, CheckpointDirectory directory) {
+  public KeyCheckpoints(
+      ReceiptAccess log, int member, RocksKeyTable table, CheckpointDirectory directory) {
     this.log = log;
     this.member = member;
     this.table = table;
@@ -61,17 +67,34 @@ public final class KeyCheckpoints {
   }
 
   /** Returns whether the last attempt to write a checkpoint has failed. */
-  public boolean hasFailed() { return hasFailed; }
+  public boolean hasFailed() {
+    return hasFailed;
+  }
 
-  Optional<Duration> findLogRetention() { return log.findLogRetention(); }
+  Optional<Duration> findLogRetention() {
+    return log.findLogRetention();
+  }
 
-CheckpointSource getSource() { return directory; }
+  CheckpointSource getSource() {
+    return directory;
+  }
 
-  /** Starts a checkpoint on another thread if one is due. {@code orderRecord} is that of the current writer. */
+  /**
+   * Starts a checkpoint on another thread if one is due. {@code orderRecord} is that of the current
+   * writer.
+   */
   void startIfDue(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
-    Optional<Duration> interval = log.findLogRetention().map(retention -> retention.dividedBy(CHECKPOINTS_PER_RETENTION))
-        .map(normal -> hasFailed ? Collections.min(List.of(normal, MAX_RETRY_DELAY)) : normal);
-    boolean isDue = interval.isPresent() && lastAttemptNs.stream().allMatch(timeNs -> Duration.ofNanos(System.nanoTime() - timeNs).compareTo(interval.get()) >= 0);
+    Optional<Duration> interval =
+        log.findLogRetention()
+            .map(retention -> retention.dividedBy(CHECKPOINTS_PER_RETENTION))
+            .map(normal -> hasFailed ? Collections.min(List.of(normal, MAX_RETRY_DELAY)) : normal);
+    boolean isDue =
+        interval.isPresent()
+            && lastAttemptNs.stream()
+                .allMatch(
+                    timeNs ->
+                        Duration.ofNanos(System.nanoTime() - timeNs).compareTo(interval.get())
+                            >= 0);
     if (isDue && isWriting.compareAndSet(false, true)) {
       lastAttemptNs = OptionalLong.of(System.nanoTime());
       Thread.ofPlatform().name("gateway-checkpoint").daemon().start(() -> runAttempt(orderRecord));
@@ -81,7 +104,8 @@ CheckpointSource getSource() { return directory; }
   private void runAttempt(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
     try {
       if (isTableCovered()) {
-        // The next record then starts a checkpoint at once, which shortens the time in which an outage could lose it.
+        // The next record then starts a checkpoint at once, which shortens the time in which an
+        // outage could lose it.
         lastAttemptNs = OptionalLong.empty();
       } else {
         writeCheckpoint(orderRecord);
@@ -89,42 +113,59 @@ CheckpointSource getSource() { return directory; }
       hasFailed = false;
     } catch (IOException | RuntimeException e) {
       hasFailed = true;
-      LOGGER.log(System.Logger.Level.WARNING, "cannot checkpoint the key table, and will retry: " + e);
+      LOGGER.log(
+          System.Logger.Level.WARNING, "cannot checkpoint the key table, and will retry: " + e);
     } finally {
       isWriting.set(false);
     }
   }
 
-  /** Returns whether the table's only record beyond the newest checkpoint is that checkpoint's digest. */
+  /**
+   * Returns whether the table's only record beyond the newest checkpoint is that checkpoint's
+   * digest.
+   */
   private boolean isTableCovered() throws IOException {
     List<CheckpointFile> files = directory.listFiles();
     try {
-      return table.readSnapshot((summary, _) -> summary.nextSequences())
+      return table
+          .readSnapshot((summary, _) -> summary.nextSequences())
           .equals(files.isEmpty() ? Map.of() : readCoverage(files.getFirst()).nextSequences());
     } catch (EOFException | InvalidProofException | DecodeException | IllegalArgumentException _) {
       return false;
     }
   }
 
-  void writeCheckpoint(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) throws IOException {
+  void writeCheckpoint(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord)
+      throws IOException {
     CheckpointFile draft = directory.createDraft();
     try {
       // A writer orders nothing in a later term than the one in which it has verified the table.
       long logTerm = log.getLogTerm();
-      Bytes digest = table.readSnapshot((summary, rows) -> draft.writeContent(new CheckpointFile.Header(logTerm, summary), rows));
-      SavedPayment saved = orderRecord.apply(GatewayRecord.encodeCheckpoint(digest, log.estimateTimeMs())).join();
+      Bytes digest =
+          table.readSnapshot(
+              (summary, rows) ->
+                  draft.writeContent(new CheckpointFile.Header(logTerm, summary), rows));
+      SavedPayment saved =
+          orderRecord.apply(GatewayRecord.encodeCheckpoint(digest, log.estimateTimeMs())).join();
       draft.appendReceipt(log.fetchReceipt(saved.id()).join());
       directory.publishDraft(draft, saved.index());
-      LOGGER.log(System.Logger.Level.INFO, "checkpointed the key table, with its digest at index " + saved.index());
+      LOGGER.log(
+          System.Logger.Level.INFO,
+          "checkpointed the key table, with its digest at index " + saved.index());
     } finally {
       Files.deleteIfExists(draft.path());
     }
   }
 
-  /** Adds the keys of a checkpoint that covers {@code missingId} to the table, and returns false if there is none. It blocks. */
+  /**
+   * Adds the keys of a checkpoint that covers {@code missingId} to the table, and returns false if
+   * there is none. It blocks.
+   */
   boolean tryRestore(InstructionId missingId, CheckpointSource writer) {
     try {
-      if (tryRestoreOwnFile(missingId)) { return true; }
+      if (tryRestoreOwnFile(missingId)) {
+        return true;
+      }
       directory.copyFrom(writer);
       return tryRestoreOwnFile(missingId);
     } catch (IOException e) {
@@ -145,38 +186,60 @@ CheckpointSource getSource() { return directory; }
     return false;
   }
 
-  private @Nullable TableSummary findVerifiedCoverage(CheckpointFile file, InstructionId missingId) throws IOException {
+  private @Nullable TableSummary findVerifiedCoverage(CheckpointFile file, InstructionId missingId)
+      throws IOException {
     try {
       TableSummary coverage = readCoverage(file);
-      if (coverage.nextSequences().getOrDefault((long) missingId.stream(), 0L) <= missingId.sequence()) { return null; }
-      Checks.checkArgument(file.readRows(_ -> {}).equals(readOrderedDigest(file)), "its content does not have the ordered digest");
-      Checks.checkArgument(TableCheck.isInLog(log, coverage.anchor().orElseThrow()), "it is that of another log");
+      if (coverage.nextSequences().getOrDefault((long) missingId.stream(), 0L)
+          <= missingId.sequence()) {
+        return null;
+      }
+      Checks.checkArgument(
+          file.readRows(_ -> {}).equals(readOrderedDigest(file)),
+          "its content does not have the ordered digest");
+      Checks.checkArgument(
+          TableCheck.isInLog(log, coverage.anchor().orElseThrow()), "it is that of another log");
       return coverage;
     } catch (EOFException | InvalidProofException | DecodeException | IllegalArgumentException e) {
       LOGGER.log(System.Logger.Level.WARNING, file.path() + " is invalid: " + e.getMessage());
       directory.setAside(file);
     } catch (IncompleteTableException _) {
-      LOGGER.log(System.Logger.Level.WARNING, file.path() + " may be that of a log which a recovery plan has discarded");
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          file.path() + " may be that of a log which a recovery plan has discarded");
     }
     return null;
   }
 
-  /** Returns the records that the file claims to account for: those of its table, and that of its digest if that comes next. */
+  /**
+   * Returns the records that the file claims to account for: those of its table, and that of its
+   * digest if that comes next.
+   */
   private TableSummary readCoverage(CheckpointFile file) throws IOException {
     CheckpointFile.Header header = file.readHeader();
     TableSummary summary = header.summary();
     LogEntry entry = log.verifyReceipt(file.readReceipt());
     Map<Long, Long> nextSequences = new TreeMap<>(summary.nextSequences());
     long stream = entry.id().stream();
-    if (nextSequences.getOrDefault(stream, 0L) == entry.id().sequence()) { nextSequences.put(stream, entry.id().sequence() + 1); }
-    return new TableSummary(summary.owner(), nextSequences, summary.writeCount(), summary.cutoffMs(),
+    if (nextSequences.getOrDefault(stream, 0L) == entry.id().sequence()) {
+      nextSequences.put(stream, entry.id().sequence() + 1);
+    }
+    return new TableSummary(
+        summary.owner(),
+        nextSequences,
+        summary.writeCount(),
+        summary.cutoffMs(),
         Optional.of(TableAnchor.fromEntry(entry, log.getCertifiedTimeMs(), header.logTerm())));
   }
 
   private Bytes readOrderedDigest(CheckpointFile file) throws IOException {
     LogEntry entry = log.verifyReceipt(file.readReceipt());
     return GatewayRecord.parseCheckpointDigest(entry.instruction())
-        .filter(_ -> entry.id().member() == member && StreamSet.isGatewayStream(entry.id().stream()))
-        .orElseThrow(() -> new IllegalArgumentException("its receipt is not that of a checkpoint of member " + member));
+        .filter(
+            _ -> entry.id().member() == member && StreamSet.isGatewayStream(entry.id().stream()))
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "its receipt is not that of a checkpoint of member " + member));
   }
 }

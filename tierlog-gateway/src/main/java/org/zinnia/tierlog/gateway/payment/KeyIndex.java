@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.util.function.Function;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import com.google.common.collect.Maps;
 import java.lang.System.Logger;
 import java.time.Duration;
@@ -11,6 +9,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
  * Keeps a member's key table in step with the log. Its methods block, except for the getters. Only
@@ -24,7 +24,8 @@ public final class KeyIndex {
   private final int member;
   private final MonitoredKeyTable table;
   private final MessageCipher cipher;
-  private final CutoffPolicy cutoffs; private final Optional<KeyCheckpoints> checkpoints;
+  private final CutoffPolicy cutoffs;
+  private final Optional<KeyCheckpoints> checkpoints;
   private volatile boolean isUpToDate;
 
   public KeyIndex(
@@ -32,18 +33,37 @@ public final class KeyIndex {
     this(log, StreamSet.createWritable(member), table, cipher, retention);
   }
 
-  /** Creates an index that outlives the log's retention period. {@code checkpoints} are those of {@code table}. */
-public KeyIndex(LogAccess log, int member, KeyTable table, MessageCipher cipher, Duration retention, KeyCheckpoints checkpoints) {
-this(log, StreamSet.createWritable(member), table, cipher, retention, Optional.of(checkpoints)); }
+  /**
+   * Creates an index that outlives the log's retention period. {@code checkpoints} are those of
+   * {@code table}.
+   */
+  public KeyIndex(
+      LogAccess log,
+      int member,
+      KeyTable table,
+      MessageCipher cipher,
+      Duration retention,
+      KeyCheckpoints checkpoints) {
+    this(log, StreamSet.createWritable(member), table, cipher, retention, Optional.of(checkpoints));
+  }
 
-KeyIndex(
+  KeyIndex(
       LogAccess log,
       StreamSet writableStreams,
       KeyTable table,
       MessageCipher cipher,
-      Duration retention) { this(log, writableStreams, table, cipher, retention, Optional.empty()); }
+      Duration retention) {
+    this(log, writableStreams, table, cipher, retention, Optional.empty());
+  }
 
-private KeyIndex(LogAccess log, StreamSet writableStreams, KeyTable table, MessageCipher cipher, Duration retention, Optional<KeyCheckpoints> checkpoints) { this.checkpoints = checkpoints;
+  private KeyIndex(
+      LogAccess log,
+      StreamSet writableStreams,
+      KeyTable table,
+      MessageCipher cipher,
+      Duration retention,
+      Optional<KeyCheckpoints> checkpoints) {
+    this.checkpoints = checkpoints;
     this.log = log;
     this.writableStreams = writableStreams;
     this.member = writableStreams.member();
@@ -63,22 +83,49 @@ private KeyIndex(LogAccess log, StreamSet writableStreams, KeyTable table, Messa
   }
 
   /** Reads the keys that other processes have saved. No writer may be using the table. */
-  public void updateTable() { updateTable(CheckpointSource.NONE); }
+  public void updateTable() {
+    updateTable(CheckpointSource.NONE);
+  }
 
-/** Like {@link #updateTable()}, and takes a checkpoint from {@code writer} if it needs one. */
-public void updateTable(CheckpointSource writer) {
-while (true) { try { readMissingRecords(); return; } catch (IncompleteTableException e) {
-if (checkpoints.isEmpty() || !checkpoints.get().tryRestore(e.getMissingId().orElseThrow(() -> e), writer)) { throw e; } } } }
+  /** Like {@link #updateTable()}, and takes a checkpoint from {@code writer} if it needs one. */
+  public void updateTable(CheckpointSource writer) {
+    while (true) {
+      try {
+        readMissingRecords();
+        return;
+      } catch (IncompleteTableException e) {
+        if (checkpoints.isEmpty()
+            || !checkpoints.get().tryRestore(e.getMissingId().orElseThrow(() -> e), writer)) {
+          throw e;
+        }
+      }
+    }
+  }
 
-/** Starts a checkpoint of the table if one is due, without blocking. Only the writer calls it. */
-public void checkpointIfDue(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) { checkpoints.ifPresent(own -> own.startIfDue(orderRecord)); }
+  /** Starts a checkpoint of the table if one is due, without blocking. Only the writer calls it. */
+  public void checkpointIfDue(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
+    checkpoints.ifPresent(own -> own.startIfDue(orderRecord));
+  }
 
-/** Returns whether a record that was ordered at {@code orderedNs}, on {@link System#nanoTime}, is half way to being pruned. */
-public boolean isRenewalDue(long orderedNs) { return checkpoints.flatMap(KeyCheckpoints::findLogRetention).filter(retention -> Duration.ofNanos(System.nanoTime() - orderedNs).compareTo(retention.dividedBy(2)) >= 0).isPresent(); }
+  /**
+   * Returns whether a record that was ordered at {@code orderedNs}, on {@link System#nanoTime}, is
+   * half way to being pruned.
+   */
+  public boolean isRenewalDue(long orderedNs) {
+    return checkpoints
+        .flatMap(KeyCheckpoints::findLogRetention)
+        .filter(
+            retention ->
+                Duration.ofNanos(System.nanoTime() - orderedNs).compareTo(retention.dividedBy(2))
+                    >= 0)
+        .isPresent();
+  }
 
-public CheckpointSource getCheckpointSource() { return checkpoints.map(KeyCheckpoints::getSource).orElse(CheckpointSource.NONE); }
+  public CheckpointSource getCheckpointSource() {
+    return checkpoints.map(KeyCheckpoints::getSource).orElse(CheckpointSource.NONE);
+  }
 
-private void readMissingRecords() {
+  private void readMissingRecords() {
     long logTerm = log.getLogTerm();
     StreamSet streams = StreamSet.createReserved(member);
     Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);

@@ -157,12 +157,16 @@ public final class PaymentWriter {
   }
 
   /** Orders the digest of a checkpoint. */
-public CompletableFuture<SavedPayment> orderCheckpoint(Bytes instruction) {
-checkRunning();
-Checks.checkState(!pendingPayments.containsKey(EncodedPayment.CHECKPOINT_KEY), "another checkpoint is pending");
-return enqueuePayment(new EncodedPayment(EncodedPayment.CHECKPOINT_KEY, instruction, Bytes.EMPTY, null, false)); }
+  public CompletableFuture<SavedPayment> orderCheckpoint(Bytes instruction) {
+    checkRunning();
+    Checks.checkState(
+        !pendingPayments.containsKey(EncodedPayment.CHECKPOINT_KEY),
+        "another checkpoint is pending");
+    return enqueuePayment(
+        new EncodedPayment(EncodedPayment.CHECKPOINT_KEY, instruction, Bytes.EMPTY, null, false));
+  }
 
-/** Returns the time below which {@link #findPayment} may miss {@link DatedKeys}. */
+  /** Returns the time below which {@link #findPayment} may miss {@link DatedKeys}. */
   public long getCutoffMs() {
     return table.getCutoffMs();
   }
@@ -374,7 +378,8 @@ return enqueuePayment(new EncodedPayment(EncodedPayment.CHECKPOINT_KEY, instruct
       pending.saved().complete(rows.get(i).saved());
       waiters.completeKey(pending.payment().key(), rows.get(i).saved());
     }
-    table.raiseAnchor(anchor); rows.removeIf(row -> row.key().equals(EncodedPayment.CHECKPOINT_KEY));
+    table.raiseAnchor(anchor);
+    rows.removeIf(row -> row.key().equals(EncodedPayment.CHECKPOINT_KEY));
     if (rows.removeIf(row -> row.key().equals(EncodedPayment.CUTOFF_KEY))) {
       entries.forEach(
           entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));

@@ -1,10 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import org.rocksdb.ReadOptions;
-import java.util.Iterator;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.zinnia.tierlog.application.Row;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,13 +17,17 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteBatch;
+import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -46,17 +46,20 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   private static final int ROWS_PER_MERGED_WRITE = 8192;
 
-/** Reads one consistent state of the table. */
-@FunctionalInterface
-interface SnapshotReader<T> { T readSnapshot(TableSummary summary, Iterator<CheckpointFile.Row> rows) throws IOException; }
+  /** Reads one consistent state of the table. */
+  @FunctionalInterface
+  interface SnapshotReader<T> {
+    T readSnapshot(TableSummary summary, Iterator<CheckpointFile.Row> rows) throws IOException;
+  }
 
-/** Supplies the rows of another table. */
-@FunctionalInterface
-interface RowSource {
-/** Returns false if the rows have turned out to be damaged. */
-boolean tryReadRows(Consumer<CheckpointFile.Row> consumer) throws IOException; }
+  /** Supplies the rows of another table. */
+  @FunctionalInterface
+  interface RowSource {
+    /** Returns false if the rows have turned out to be damaged. */
+    boolean tryReadRows(Consumer<CheckpointFile.Row> consumer) throws IOException;
+  }
 
-private final Path directory;
+  private final Path directory;
   private final int member;
   private final String owner;
   private final RocksSettings settings = new RocksSettings();
@@ -69,7 +72,8 @@ private final Path directory;
   private final Map<Long, Long> nextSequences = new TreeMap<>();
   private Optional<TableAnchor> anchor = Optional.empty();
   private Optional<LegacyTable> legacyTable = Optional.empty();
-  private long writeCount; private volatile boolean isClosing;
+  private long writeCount;
+  private volatile boolean isClosing;
   private long cutoffMs;
 
   private RocksKeyTable(Path directory, int member, String owner) throws RocksDBException {
@@ -243,7 +247,8 @@ private final Path directory;
   }
 
   @Override
-  public void close() { isClosing = true;
+  public void close() {
+    isClosing = true;
     handleLock.writeLock().lock();
     try {
       database.close();
@@ -254,47 +259,91 @@ private final Path directory;
   }
 
   /** Any thread may call it, during any update. */
-<T> T readSnapshot(SnapshotReader<T> reader) throws IOException {
-handleLock.readLock().lock();
-try {
-Checks.checkState(!isClosing, "the key table is closed");
-try (ReadOptions options = new ReadOptions().setFillCache(false); RocksIterator cursor = database.newIterator(options)) {
-cursor.seek(RowCodec.SUMMARY_KEY); cursor.status();
-TableSummary summary = Decoder.decodeAll(Bytes.wrap(cursor.value()), TableSummary::decode);
-cursor.seek(RowCodec.FIRST_ROW_KEY);
-T result = reader.readSnapshot(summary, Stream.generate(() -> takeRow(cursor)).takeWhile(Optional::isPresent).map(Optional::get).iterator());
-cursor.status();
-return result;
-} } catch (RocksDBException e) { throw TableDamage.reportFailure(directory, e); } finally { handleLock.readLock().unlock(); } }
+  <T> T readSnapshot(SnapshotReader<T> reader) throws IOException {
+    handleLock.readLock().lock();
+    try {
+      Checks.checkState(!isClosing, "the key table is closed");
+      try (ReadOptions options = new ReadOptions().setFillCache(false);
+          RocksIterator cursor = database.newIterator(options)) {
+        cursor.seek(RowCodec.SUMMARY_KEY);
+        cursor.status();
+        TableSummary summary = Decoder.decodeAll(Bytes.wrap(cursor.value()), TableSummary::decode);
+        cursor.seek(RowCodec.FIRST_ROW_KEY);
+        T result =
+            reader.readSnapshot(
+                summary,
+                Stream.generate(() -> takeRow(cursor))
+                    .takeWhile(Optional::isPresent)
+                    .map(Optional::get)
+                    .iterator());
+        cursor.status();
+        return result;
+      }
+    } catch (RocksDBException e) {
+      throw TableDamage.reportFailure(directory, e);
+    } finally {
+      handleLock.readLock().unlock();
+    }
+  }
 
-private Optional<CheckpointFile.Row> takeRow(RocksIterator cursor) {
-Checks.checkState(!isClosing, "the key table is closed");
-if (!cursor.isValid() || Arrays.equals(cursor.key(), RowCodec.SUMMARY_KEY)) { return Optional.empty(); }
-CheckpointFile.Row row = new CheckpointFile.Row(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value()));
-cursor.next();
-return Optional.of(row); }
+  private Optional<CheckpointFile.Row> takeRow(RocksIterator cursor) {
+    Checks.checkState(!isClosing, "the key table is closed");
+    if (!cursor.isValid() || Arrays.equals(cursor.key(), RowCodec.SUMMARY_KEY)) {
+      return Optional.empty();
+    }
+    CheckpointFile.Row row =
+        new CheckpointFile.Row(Bytes.wrap(cursor.key()), Bytes.wrap(cursor.value()));
+    cursor.next();
+    return Optional.of(row);
+  }
 
-/** Adds another table of the same log. The sequences advance last, so a crash leaves only rows that the log holds too. */
-void mergeRows(TableSummary other, RowSource source) throws IOException {
-checkOwner(other.owner());
-other.anchor().ifPresent(this::raiseAnchor);
-raiseCutoff(other.cutoffMs());
-List<CheckpointFile.Row> rows = new ArrayList<>();
-boolean isIntact = source.tryReadRows(row -> { rows.add(row); if (rows.size() == ROWS_PER_MERGED_WRITE) { writeLaterRows(rows); rows.clear(); } });
-if (!isIntact) { clearTable(); throw new IOException("a checkpoint has changed while it was read"); }
-other.nextSequences().forEach((stream, next) -> nextSequences.merge(stream, next, Math::max));
-writeLaterRows(rows); }
+  /**
+   * Adds another table of the same log. The sequences advance last, so a crash leaves only rows
+   * that the log holds too.
+   */
+  void mergeRows(TableSummary other, RowSource source) throws IOException {
+    checkOwner(other.owner());
+    other.anchor().ifPresent(this::raiseAnchor);
+    raiseCutoff(other.cutoffMs());
+    List<CheckpointFile.Row> rows = new ArrayList<>();
+    boolean isIntact =
+        source.tryReadRows(
+            row -> {
+              rows.add(row);
+              if (rows.size() == ROWS_PER_MERGED_WRITE) {
+                writeLaterRows(rows);
+                rows.clear();
+              }
+            });
+    if (!isIntact) {
+      clearTable();
+      throw new IOException("a checkpoint has changed while it was read");
+    }
+    other.nextSequences().forEach((stream, next) -> nextSequences.merge(stream, next, Math::max));
+    writeLaterRows(rows);
+  }
 
-/** Releases before 0.4.0 paid a key again after its retention. Its latest payment counts. */
-private void writeLaterRows(List<CheckpointFile.Row> rows) {
-try (WriteBatch batch = new WriteBatch()) {
-for (CheckpointFile.Row row : rows) {
-byte[] key = row.key().toArray(); byte[] value = row.value().toArray(); byte[] stored = database.get(key);
-if (RowCodec.decodeTimeMs(key).orElse(cutoffMs) >= cutoffMs && (stored == null || RowCodec.decodeValue(member, stored).index() < RowCodec.decodeValue(member, value).index())) { batch.put(key, value); } }
-writeWithSummary(batch);
-} catch (RocksDBException e) { throw TableDamage.reportFailure(directory, e); } }
+  /** Releases before 0.4.0 paid a key again after its retention. Its latest payment counts. */
+  private void writeLaterRows(List<CheckpointFile.Row> rows) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (CheckpointFile.Row row : rows) {
+        byte[] key = row.key().toArray();
+        byte[] value = row.value().toArray();
+        byte[] stored = database.get(key);
+        if (RowCodec.decodeTimeMs(key).orElse(cutoffMs) >= cutoffMs
+            && (stored == null
+                || RowCodec.decodeValue(member, stored).index()
+                    < RowCodec.decodeValue(member, value).index())) {
+          batch.put(key, value);
+        }
+      }
+      writeWithSummary(batch);
+    } catch (RocksDBException e) {
+      throw TableDamage.reportFailure(directory, e);
+    }
+  }
 
-/** Does not use {@code multiGetAsList}, which reports a damaged row as an absent one. */
+  /** Does not use {@code multiGetAsList}, which reports a damaged row as an absent one. */
   private byte @Nullable [] findRow(String key) throws RocksDBException {
     OptionalLong timeMs = DatedKeys.parseTimeMs(key);
     if (timeMs.isEmpty()) {

@@ -69,7 +69,13 @@ final class LocalWriter implements PaymentStore {
   }
 
   void runMaintenance() {
-    thread.execute(() -> runOrFail(writer::runMaintenance)); keyIndex.checkpointIfDue(instruction -> startCall(_ -> CompletableFuture.completedFuture(instruction).thenComposeAsync(writer::orderCheckpoint, thread)));
+    thread.execute(() -> runOrFail(writer::runMaintenance));
+    keyIndex.checkpointIfDue(
+        instruction ->
+            startCall(
+                _ ->
+                    CompletableFuture.completedFuture(instruction)
+                        .thenComposeAsync(writer::orderCheckpoint, thread)));
   }
 
   @Override

@@ -1,9 +1,5 @@
 package org.zinnia.tierlog.gateway.writer;
 
-import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.gateway.payment.CheckpointSource;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
@@ -12,6 +8,8 @@ import com.google.protobuf.BytesValue;
 import io.grpc.Context;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,18 +17,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /** Passes the standbys' calls to this process's writer. Thread-safe. */
 final class PeerService extends WriterGrpc.WriterImplBase {
-  private final Supplier<Optional<String>> unreadyReason; private final CheckpointSource checkpoints;
+  private final Supplier<Optional<String>> unreadyReason;
+  private final CheckpointSource checkpoints;
 
   /** Null on a standby, and incomplete while the process is becoming the writer. */
   private volatile @Nullable CompletableFuture<PaymentStore> writer;
 
-  PeerService(Supplier<Optional<String>> unreadyReason, CheckpointSource checkpoints) { this.checkpoints = checkpoints;
+  PeerService(Supplier<Optional<String>> unreadyReason, CheckpointSource checkpoints) {
+    this.checkpoints = checkpoints;
     this.unreadyReason = unreadyReason;
   }
 
@@ -99,14 +101,27 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   }
 
   @Override
-public void readCheckpoint(BytesValue request, StreamObserver<BytesValue> responses) {
-long offset = decodeList(request, Decoder::readLong).getFirst();
-sendResponse(responses, CompletableFuture.supplyAsync(() -> encodeList(List.of(readPage(offset)), (out, page) -> out.writeLong(page.index()).writeBytes(page.bytes())),
-  task -> Thread.ofPlatform().name("gateway-checkpoint-read").daemon().start(task))); }
+  public void readCheckpoint(BytesValue request, StreamObserver<BytesValue> responses) {
+    long offset = decodeList(request, Decoder::readLong).getFirst();
+    sendResponse(
+        responses,
+        CompletableFuture.supplyAsync(
+            () ->
+                encodeList(
+                    List.of(readPage(offset)),
+                    (out, page) -> out.writeLong(page.index()).writeBytes(page.bytes())),
+            task -> Thread.ofPlatform().name("gateway-checkpoint-read").daemon().start(task)));
+  }
 
-private CheckpointSource.Page readPage(long offset) { try { return checkpoints.readPage(offset); } catch (IOException e) { throw new UncheckedIOException(e); } }
+  private CheckpointSource.Page readPage(long offset) {
+    try {
+      return checkpoints.readPage(offset);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
-/** Cancels the operation when the standby cancels the current call. */
+  /** Cancels the operation when the standby cancels the current call. */
   private <T> CompletableFuture<T> callWriter(
       Function<PaymentStore, CompletableFuture<T>> operation) {
     Context context = Context.current();

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.writer;
 
-import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -35,7 +35,7 @@ final class RemoteWriter implements PaymentStore, CheckpointSource, AutoCloseabl
 
   private static final Duration PAGE_TIMEOUT = Duration.ofMinutes(1);
 
-private final ManagedChannel channel;
+  private final ManagedChannel channel;
   private final WriterGrpc.WriterFutureStub stub;
 
   RemoteWriter(Announcement writer, MemberIdentity identity) throws SSLException {
@@ -100,11 +100,21 @@ private final ManagedChannel channel;
   }
 
   @Override
-public CheckpointSource.Page readPage(long offset) {
-return adaptFuture(stub.withDeadlineAfter(PAGE_TIMEOUT).readCheckpoint(encodeList(List.of(offset), Encoder::writeLong)),
-  response -> decodeList(response, in -> new CheckpointSource.Page(in.readLong(), in.readBytes(CheckpointSource.Page.MAX_BYTES))).getFirst()).join(); }
+  public CheckpointSource.Page readPage(long offset) {
+    return adaptFuture(
+            stub.withDeadlineAfter(PAGE_TIMEOUT)
+                .readCheckpoint(encodeList(List.of(offset), Encoder::writeLong)),
+            response ->
+                decodeList(
+                        response,
+                        in ->
+                            new CheckpointSource.Page(
+                                in.readLong(), in.readBytes(CheckpointSource.Page.MAX_BYTES)))
+                    .getFirst())
+        .join();
+  }
 
-/** Fails the calls in progress. */
+  /** Fails the calls in progress. */
   @Override
   public void close() {
     channel.shutdownNow();

@@ -1,10 +1,9 @@
 package org.zinnia.tierlog.gateway.writer;
 
-import org.zinnia.tierlog.gateway.payment.CheckpointSource;
-import java.io.Writer;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.Writer;
 import java.lang.System.Logger;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyTableException;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
@@ -285,7 +285,8 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     Duration linger =
         Duration.ofMillis(
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
-    long startNs = System.nanoTime(); LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
+    long startNs = System.nanoTime();
+    LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
     try {
       writerEnd = new CompletableFuture<>();
       LOGGER.log(
@@ -297,8 +298,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           CompletableFuture.anyOf(termination, writer.getTermination());
 
       while (!generationEnd.isDone()) {
-if (keys.isRenewalDue(startNs)) {
-LOGGER.log(Logger.Level.INFO, "renewing the generation, before its announcement is pruned"); return; }
+        if (keys.isRenewalDue(startNs)) {
+          LOGGER.log(
+              Logger.Level.INFO, "renewing the generation, before its announcement is pruned");
+          return;
+        }
 
         writer.runMaintenance();
         // A writer whose disk hangs cannot notice its successor by itself.
@@ -318,7 +322,8 @@ LOGGER.log(Logger.Level.INFO, "renewing the generation, before its announcement 
       tableUpdate = writer.stopWriter();
       clearWriter();
       writerEnd.complete(null);
-      earliestCandidacyNs = System.nanoTime() + (keys.isRenewalDue(startNs) ? 0 : MIN_STANDBY_PERIOD.toNanos());
+      earliestCandidacyNs =
+          System.nanoTime() + (keys.isRenewalDue(startNs) ? 0 : MIN_STANDBY_PERIOD.toNanos());
     }
   }
 

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.writer;
 
-import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -41,7 +41,8 @@ class PeerListenerTest {
       AtomicBoolean isLogReachable = new AtomicBoolean(true);
       PeerService service =
           new PeerService(
-              () -> Optional.of("cannot reach the log").filter(_ -> !isLogReachable.get()));
+              () -> Optional.of("cannot reach the log").filter(_ -> !isLogReachable.get()),
+              CheckpointSource.NONE);
       service.setWriter(new CompletableFuture<>());
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       try (PeerListener listener = new PeerListener(address, identity, service)) {

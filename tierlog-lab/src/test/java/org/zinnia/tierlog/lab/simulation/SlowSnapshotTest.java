@@ -3,7 +3,6 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.port.Network;
@@ -29,9 +28,6 @@ class SlowSnapshotTest {
 
   /** Bug 57: spans are never merged. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 57: each snapshot that a lagging replica installs adds a span for good",
-      withExceptions = AssertionError.class)
   void numberOfSpansDoesNotGrowWithEachSnapshot() {
     run = new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), 1);
     Machine lagging = run.getMachine(3);

@@ -36,10 +36,7 @@ public record FeedProof(
    *     applicationDigest}
    */
   public EventPage verifyBatches(int member, long firstBatch, Hash applicationDigest) {
-    List<Row> rows =
-        accumulator.verifyAllRows(FeedBatch.selectAccumulator(member), applicationDigest);
-    MerkleAccumulator feed =
-        FeedBatch.decodeAccumulator(rows.isEmpty() ? null : rows.getFirst().getValue());
+    MerkleAccumulator feed = verifyAccumulator(member, applicationDigest);
     InvalidProofException.checkProof(
         range == null
             ? batches.isEmpty() && firstBatch >= feed.leafCount()
@@ -54,6 +51,17 @@ public record FeedProof(
         firstBatch,
         feed.leafCount());
     return new EventPage(firstBatch, batches, feed.leafCount());
+  }
+
+  /** Returns the size of the feed, for a proof without batches. */
+  public long verifyBatchCount(int member, Hash applicationDigest) {
+    return verifyAccumulator(member, applicationDigest).leafCount();
+  }
+
+  private MerkleAccumulator verifyAccumulator(int member, Hash applicationDigest) {
+    List<Row> rows =
+        accumulator.verifyAllRows(FeedBatch.selectAccumulator(member), applicationDigest);
+    return FeedBatch.decodeAccumulator(rows.isEmpty() ? null : rows.getFirst().getValue());
   }
 
   @Override

@@ -1,33 +1,104 @@
 package org.zinnia.tierlog.server.api;
 
-import java.util.Objects;
-import org.zinnia.tierlog.core.port.ChunkSink;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BasePage;
+import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.execution.BaseDownload;
 import org.zinnia.tierlog.execution.StateHeader;
+import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
 import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
 import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotRequest;
 import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
+import org.zinnia.tierlog.protocol.api.StateResponse;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedProof;
+import org.zinnia.tierlog.protocol.state.StateProof;
 
 /** The reads of the API that describe the horizon. Each blocks its {@link ReadScheduler} thread. */
 final class HorizonReads {
   private record CachedHeader(long height, StateHeader header) {}
 
+  private record CachedFeeds(long height, List<FeedProof> proofs) {}
+
   private final RetentionStore store;
+  private final EpochChain epochs;
   private volatile @Nullable CachedHeader cached;
 
-  HorizonReads(RetentionStore store) {
+  private volatile @Nullable LongFunction<StateMachine.Snapshot> baseRestorer;
+  private @Nullable CachedFeeds cachedFeeds;
+
+  HorizonReads(RetentionStore store, EpochChain epochs) {
     this.store = store;
+    this.epochs = epochs;
+  }
+
+  void setBaseRestorer(LongFunction<StateMachine.Snapshot> restorer) {
+    baseRestorer = restorer;
+  }
+
+  /** Like {@link ReadHandlers#readEvents}, but tells pruned events from missing ones. */
+  StateResponse readEvents(
+      ReadHandlers handlers, ReadEventsRequest request, ReadScheduler.Scope scope)
+      throws InterruptedException, StatusException {
+    try {
+      return handlers.readEvents(request, scope);
+    } catch (StatusException e) {
+      Horizon horizon = store.findHorizon();
+      if (horizon != null
+          && e.getCause() instanceof HistoryUnavailableException
+          && request.getFirstBatch()
+              < scope.readStore(
+                  () ->
+                      proveFeed(horizon, request.getMember())
+                          .verifyBatchCount(
+                              request.getMember(), horizon.base().summary().applicationDigest()))) {
+        throw Status.OUT_OF_RANGE
+            .withDescription(
+                "event batch " + request.getFirstBatch() + " is below the retention horizon")
+            .asException();
+      }
+      throw e;
+    }
+  }
+
+  /** Restores the state once for each horizon, and keeps only the proofs of all feeds' sizes. */
+  private synchronized FeedProof proveFeed(Horizon horizon, int member) {
+    int memberCount = epochs.getLatestEpoch().getConfiguration().memberships().size();
+    if (cachedFeeds == null
+        || cachedFeeds.height() != horizon.getHeight()
+        || cachedFeeds.proofs().size() < memberCount) {
+      StateMachine.Snapshot state = Objects.requireNonNull(baseRestorer).apply(horizon.getHeight());
+      cachedFeeds =
+          new CachedFeeds(
+              horizon.getHeight(),
+              IntStream.range(0, memberCount)
+                  .mapToObj(
+                      id ->
+                          new FeedProof(
+                              Decoder.decodeAll(
+                                  state.proveRows(FeedBatch.selectAccumulator(id)),
+                                  StateProof::decode),
+                              List.of(),
+                              null))
+                  .toList());
+    }
+    return cachedFeeds.proofs().get(member);
   }
 
   GetHorizonResponse getHorizon(GetHorizonRequest request, ReadScheduler.Scope scope)
@@ -43,6 +114,11 @@ final class HorizonReads {
     }
     return GetHorizonResponse.newBuilder()
         .setProof(WireBytes.encodeField(horizon.toProof()))
+        .setFeed(
+            request.getIncludeFeed()
+                ? scope.readStore(
+                    () -> WireBytes.encodeField(proveFeed(horizon, request.getMember())))
+                : ByteString.EMPTY)
         .setCounters(
             scope.readStore(
                 () ->
@@ -80,10 +156,7 @@ final class HorizonReads {
         }
         download.addPage(page);
       }
-      current =
-          new CachedHeader(
-              horizon.getHeight(),
-              Objects.requireNonNull(download.getHeader()));
+      current = new CachedHeader(horizon.getHeight(), Objects.requireNonNull(download.getHeader()));
       cached = current;
     }
     return current.header();

@@ -152,7 +152,8 @@ final class LogEndpoints implements LogGrpc.AsyncService {
 
   @Override
   public void readEvents(ReadEventsRequest request, StreamObserver<StateResponse> response) {
-    startUnaryRead(handlers::readEvents, request, response);
+    startUnaryRead(
+        (query, scope) -> horizons.readEvents(handlers, query, scope), request, response);
   }
 
   @Override

@@ -225,6 +225,7 @@ final class ReadScheduler implements AutoCloseable {
         }
         throw Status.UNAVAILABLE
             .withDescription("the replica failed to read: " + e.getCause())
+            .withCause(e.getCause())
             .asException();
       }
     }
