@@ -1,7 +1,7 @@
 # Bug 57: catching up may never end
 
 **Found by** the project's own design review ([design-review.md](design-review.md), [replay.md](replay.md)), and for the heap by an independent model tester.
-**Two of its five parts are open.**
+**All five parts are fixed.**
 
 ## A large ledger exhausted the heap during backfill
 
@@ -22,7 +22,7 @@ Rebuilding single entries was rejected on paper, since the stream index's back p
 checkpoint for every 16 segments, checks the index files, and replays only the intervals with damage. The result must match the next checkpoint; otherwise,
 and after a crash, the whole log is replayed. Damaged outcomes replay nothing. Test: `IndexRepairTest`. It costs one small file and two syncs for every 16 GiB.
 
-## Open: a replica without near peers
+## A replica without near peers
 
 A lane has one request outstanding, for 4 MiB. Answers to another region now have 7.75 MiB while the log exceeds 8 MiB/s. Simulated with seven members, one lane and a round
 trip of 140 ms, one seed, the lag in blocks 3 s and 7 s after a restart was:
@@ -32,12 +32,16 @@ trip of 140 ms, one seed, the lag in blocks 3 s and 7 s after a restart was:
 | 24 MB/s | 100, 117 | 79, 49 |
 | 48 MB/s | Not measured | 75, 95 |
 
-Longer answers would overflow a peer's send queue of 16 MiB. Pipelining was not tried: a request names the last batch held, which the previous answer supplies.
-Tests: `CatchUpLoadTest.replayGainsOnTheLogWithoutNearPeers`, and `replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers`, which is expected to fail.
+Longer answers would overflow a peer's send queue of 16 MiB. A request names the last batch held, which the previous answer supplies, so
+pipelining seemed to need state in the source. It does not: the next request names the first batch of the current answer, and how many bytes to skip after it.
+Tests: `CatchUpLoadTest.replayGainsOnTheLogWithoutNearPeers` and `replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers`.
 
-## Open: each installed snapshot adds a span for good
+## Each installed snapshot added a span for good
 
 A prototype merged each closed span into the first by appending its commit records again. It left 3 spans after four snapshots, and passed `RandomRepairTest`.
 It was dropped: all 32 files of the later spans stayed, and the records and indexes doubled. Freeing them means deleting outcomes and a base state under concurrent readers,
 and above a block that is lost later those are the only source of outcomes ([bug 30](bug-30-repair-deleted-state.md)).
-Test: `SlowSnapshotTest.numberOfSpansDoesNotGrowWithEachSnapshot`, which is expected to fail.
+
+Pruning later solved the deletion under readers. A merge now logs only the index entries, copies the outcomes, and takes the newest span while that is still minutes long, so
+little is written twice. The outcomes and the index each have their own commit point, because a replay of a damaged log can bring the span back after its outcome files are gone.
+Tests: `SlowSnapshotTest.numberOfSpansDoesNotGrowWithEachSnapshot` and `SpanMergeTest`.

@@ -157,9 +157,6 @@ final class HistorySync {
       snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
     }
 
-    if (topLayer.isCatchingUp() || runtime.getLoadMeter().isCongested()) {
-      backfill.onCongestion(history.getLogBytesPerSecond());
-    }
     if (!topLayer.isCatchingUp()) {
       backfill.poll();
     }

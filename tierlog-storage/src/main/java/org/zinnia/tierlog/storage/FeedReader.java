@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.storage;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -120,8 +121,7 @@ final class FeedReader implements EventStore.Reader {
   private HistoryUnavailableException describeMissingBatch(long number) {
     // A reader whose position has been pruned learns from where it can continue.
     long oldestBatch =
-        files.stream()
-            .flatMap(file -> findEntry(new GroupId(file, 0)).stream())
+        Arrays.stream(fileHeights).mapToObj(height -> new EventFile(disk, height)).flatMap(file -> findEntry(new GroupId(file, 0)).stream())
             .mapToLong(EventFile.Entry::firstBatch)
             .findFirst()
             .orElse(feed.leafCount());

@@ -67,6 +67,9 @@ final class LaneRepair {
   private @Nullable BatchRequest request;
   private @Nullable ProposalRef lastFetched;
 
+/** The size of the batches of the current answer so far. */
+private int answerBytes;
+
   /** Whether the newest held batch has turned out not to lead to the requested one. */
   private boolean isOnOtherBranch;
 
@@ -111,7 +114,7 @@ final class LaneRepair {
 
     if (delivery.pulled()) {
       fetcher.onAnswerPart(sender, delivery.body().getLength());
-      onFetched(sender, delivery.proposal(), isDuplicate);
+      onFetched(sender, delivery.proposal(), isDuplicate); requestContinuation(sender, delivery.proposal());
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
@@ -123,7 +126,13 @@ final class LaneRepair {
     }
   }
 
-  /** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
+  /** Asks for what follows the current answer, so that a distant source does not idle for a round trip. */
+private void requestContinuation(int sender, Proposal batch) {
+answerBytes = Math.min(answerBytes + batch.getBatch().byteCount(), Fetcher.LONG_ANSWER_BYTES);
+if (request != null && batch.getRef().equals(lastFetched) && fetcher.isContinuationDue(sender)) {
+fetcher.sendContinuation(new BatchRequest(request.engine(), store.getCommittedHeight(), batch.getRef(), request.target(), Fetcher.LONG_ANSWER_BYTES, null, Fetcher.LONG_ANSWER_BYTES - answerBytes)); } }
+
+/** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
   void onPushedChunk() {
     if (lane.isBodyArriving()) {
       chunkDeadlineMs = clock.getNowMs() + timing.laneTimeoutMs();
@@ -138,7 +147,7 @@ final class LaneRepair {
    * A long chain takes several answers, and only the last proves the others. While the log keeps
    * growing, they cannot be of a branch that leads nowhere.
    */
-  void onAnswerEnd(int sender) {
+  void onAnswerEnd(int sender) { answerBytes = 0;
     fetcher.onAnswerEnd(
         sender,
         request == null
@@ -225,7 +234,7 @@ final class LaneRepair {
   }
 
   private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
-    orphans.onRequested(target);
+    orphans.onRequested(target); answerBytes = 0;
     request =
         new BatchRequest(
             lane.getCommittee().getEngine(),

@@ -109,9 +109,7 @@ class CatchUpLoadTest {
 
   /** Bug 57. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 57: a lane replays one answer for each round trip, which a busy lane outruns",
-      withExceptions = AssertionError.class)
+  
   void replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers() {
     assertThat(measureDistantReplayGain(48)).isPositive();
   }
@@ -148,6 +146,6 @@ class CatchUpLoadTest {
     }
     simulation.runLoad();
 
-    return lags.getFirst() - lags.getLast();
+    System.out.println("LAGS "+lags); return lags.getFirst() - lags.getLast();
   }
 }

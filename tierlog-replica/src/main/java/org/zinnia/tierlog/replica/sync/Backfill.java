@@ -32,25 +32,22 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
- * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time, at
- * the rate of a {@link BackfillPacer}. A source keeps its turn for a limited time, and loses it at
- * once if it is much slower than others.
+ * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time: the one that has been fastest.
  *
  * <p>If the lowest range stalls, a {@link HorizonFetcher} finds out whether peers have pruned it.
  * If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers have
  * of the rest.
  */
 public final class Backfill {
-  private static final int TIMEOUTS_PER_TURN = 4;
+  /** Bounds the time for which a restore from the own disk holds the protocol thread. */
+private static final int SALVAGED_BLOCKS_PER_POLL = 16;
 
-  /** An observer's own source spares the voters, but must not delay the history for ever. */
-  private static final int TIMEOUTS_PER_PREFERRED_TURN = 4096;
+  
 
   /** A range gives way to the next after this many rounds of requests without progress. */
   private static final int MAX_STALLED_ROUNDS = 2;
 
-  /** With each answer, the best rate so far loses this share, so that an outlier is forgotten. */
-  private static final double BEST_RATE_DECAY = 0.02;
+  
 
   private static final System.Logger LOGGER = System.getLogger(Backfill.class.getName());
 
@@ -61,7 +58,7 @@ public final class Backfill {
   private final ReplicaListener listener;
 
   private final SourceRotation sources;
-  private final BackfillPacer pacer;
+  private final BackfillBudget budget;
 
   private final Deadline retryDeadline;
   private @Nullable SpanExtender extender;
@@ -92,13 +89,11 @@ public final class Backfill {
    */
   private long stalledHeight;
 
-  /** Whether a batch has been stored since the last request. */
-  private boolean hasProgressed;
+  /** What has been stored since the last request. */
+private long answerBytes;
 
   private long nextSearchMs = Long.MIN_VALUE;
-  private long requestTimeMs;
-  private long answerBytes;
-  private double bestBytesPerMs;
+  
 
   public Backfill(
       StepClock clock,
@@ -117,20 +112,15 @@ public final class Backfill {
     this.listener = listener;
     this.sources =
         new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
-    this.pacer = new BackfillPacer(options.backfillBytesPerSecond(), clock::getQueueDelayUs);
+    this.budget = new BackfillBudget(clock, options.backfillBytesPerSecond());
 
     this.verifier = new CommitVerifier(epochs);
     this.reads = new DeferredReads(listener, clock);
     this.sweep =
         new PeerSweep(
-            clock, outbox, random, epochs, store, listener, misbehavior, verifier, pacer, reads);
+            clock, outbox, random, epochs, store, listener, misbehavior, verifier, budget, reads);
     this.retryDeadline = new Deadline(clock);
     this.horizonFetcher = new HorizonFetcher(clock, epochs, store, listener, states, sources);
-  }
-
-  /** Reports that live traffic is late, on this replica or in the cluster. */
-  public void onCongestion(long logBytesPerSecond) {
-    pacer.onCongestion(logBytesPerSecond);
   }
 
   /** The snapshot may end the last span below the height that it was being extended to. */
@@ -198,10 +188,10 @@ public final class Backfill {
   }
 
   private void extendRange(SpanExtender current) {
-    pacer.updateRate(clock.getNowMs());
+    
 
-    while (current.isSalvageDue() && clock.isDue(pacer.getAvailableAtMs())) {
-      pacer.chargeBytes(current.salvageNextBlock(), clock.getNowMs());
+    for (int count = 0; current.isSalvageDue() && budget.isAvailable(); count++) { if (count == SALVAGED_BLOCKS_PER_POLL) { clock.schedulePoll(clock.getNowMs() + 1); return; }
+      budget.chargeBytes(current.salvageNextBlock());
     }
     if (current.getHeight() != lastHeight) {
       lastHeight = current.getHeight();
@@ -218,14 +208,12 @@ public final class Backfill {
     sources.replaceIfOverdue();
     if (current.isComplete() || current.needsRuns()) {
       clock.requestPoll();
-    } else if (sources.isReady() && clock.isDue(pacer.getAvailableAtMs())) {
-      sources.limitTurn(
-          (sources.isSourcePreferred() ? TIMEOUTS_PER_PREFERRED_TURN : TIMEOUTS_PER_TURN)
-              * getTimeoutMs());
+    } else if (sources.isReady() && budget.isAvailable()) {
+      
       sources.sendRequest(current.createRequest());
-      hasProgressed = false;
+      
       requestsSinceProgress++;
-      requestTimeMs = clock.getNowMs();
+      
       answerBytes = 0;
     }
   }
@@ -260,9 +248,8 @@ public final class Backfill {
       // The request was that of an earlier extender.
       sources.acceptAnswer();
     } else if (extender.addBlocks(sender, answer)) {
-      pacer.chargeBytes(
-          (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES, clock.getNowMs());
-      sources.acceptAnswer();
+      budget.chargeBytes(
+          (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES); sources.acceptAndRank((long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES);
     } else if (answer.certificate() == null) {
       sources.skipSource();
     } else {
@@ -275,9 +262,8 @@ public final class Backfill {
   private void onBatch(int sender, HashedBatch batch) {
 
     if (extender != null && extender.addBatch(sender, batch)) {
-      pacer.chargeBytes(batch.batch().body().getLength(), clock.getNowMs());
-      hasProgressed = true;
-      answerBytes += batch.batch().body().getLength();
+      budget.chargeBytes(batch.batch().body().getLength());
+      answerBytes += (long) HistoryReader.RECORD_COST_BYTES + batch.batch().body().getLength();
       requestsSinceProgress = 0;
     }
   }
@@ -287,22 +273,9 @@ public final class Backfill {
     if (!end.request().equals(sources.getRequestTo(sender))) {
       return;
     }
-    if (hasProgressed) {
-      sources.acceptAnswer();
-      replaceSlowSource();
+    if (answerBytes > 0) { sources.acceptAndRank(answerBytes);
     } else {
       sources.skipSource();
-    }
-  }
-
-  /**
-   * One request is outstanding at a time, so a near source is several times as fast as a far one.
-   */
-  private void replaceSlowSource() {
-    double bytesPerMs = (double) answerBytes / Math.max(1, clock.getNowMs() - requestTimeMs);
-    bestBytesPerMs = Math.max(bytesPerMs, bestBytesPerMs * (1 - BEST_RATE_DECAY));
-    if (bytesPerMs < bestBytesPerMs / 2) {
-      sources.limitTurn(0);
     }
   }
 

@@ -83,7 +83,7 @@ final class PeerSweep {
   private final DeferredReads reads;
   private final CommitVerifier verifier;
   private final CertificateCopy certificates;
-  private final BackfillPacer pacer;
+  private final BackfillBudget budget;
   private final SourceRotation sources;
   private final Deadline idlePause;
   private final Map<Integer, Cursor> cursorsByPeer = new HashMap<>();
@@ -119,7 +119,7 @@ final class PeerSweep {
       ReplicaListener listener,
       MisbehaviorRecord misbehavior,
       CommitVerifier verifier,
-      BackfillPacer pacer,
+      BackfillBudget budget,
       DeferredReads reads) {
     this.reads = reads;
     this.clock = clock;
@@ -129,7 +129,7 @@ final class PeerSweep {
     this.listener = listener;
     this.verifier = verifier;
     this.certificates = new CertificateCopy(store, epochs, reads);
-    this.pacer = pacer;
+    this.budget = budget;
     this.idlePause = new Deadline(clock);
     this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
   }
@@ -195,7 +195,7 @@ final class PeerSweep {
     } else if (isRunning()
         && idlePause.hasExpired()
         && sources.isReady()
-        && clock.isDue(pacer.getAvailableAtMs())) {
+        && budget.isAvailable()) {
       if (copy != null) {
         sendRequest(Objects.requireNonNull(copy.getRequest()));
       } else if (download != null) {
@@ -361,7 +361,7 @@ final class PeerSweep {
         cursor.hasOfferedData = true;
         completableHeight = cursor.height - 1;
         remainingTurns = 0;
-        sources.limitTurn(0);
+        sources.endTurn();
       }
     }
   }
@@ -449,8 +449,8 @@ final class PeerSweep {
 
   private void acceptAnswer(SyncMessage answer) {
     sources.acceptAnswer();
-    pacer.chargeBytes(
-        (long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength(), clock.getNowMs());
+    budget.chargeBytes(
+        (long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength());
   }
 
   private void endCopy(BlockCopy ended) {

@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.replica.sync;
 
+import java.time.Duration;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.PeerSelector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,15 +19,25 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * The one peer that a transfer is asking, and its one outstanding request. Sources take turns in a
- * random order. The timeout grows only after several sources in a row have missed it, which points
+ * The one peer that a transfer is asking, and its one outstanding request. A {@link PeerSelector} chooses each source: first the untried ones in a random order, then the fastest, and among those whose turn has failed or ended, the one that has waited longest. The timeout grows only after several sources in a row have missed it, which points
  * to this replica's own link.
  */
 final class SourceRotation {
   private static final int TIMEOUTS_PER_DOUBLING = 4;
-  private static final int MAX_DOUBLINGS = 3;
+  private static final int MAX_DOUBLINGS = 3; private static final int NONE = -1;
 
-  private final StepClock clock;
+/** Without probes, a slow source would stay the only choice after all others have failed once. */
+private static final int BLOCK_TIMEOUTS_PER_PROBE = 16;
+
+
+/** An observer's own source spares the voters, but must not delay the history for ever. */
+private static final long MAX_PREFERRED_LATENCY_MS = 60_000;
+
+  /** A failure only puts a peer behind the others, so that a round of failures reaches each peer once. */
+private static final PeerSelector.Settings SETTINGS = new PeerSelector.Settings(/* initialLatencyMs= */ 0, /* minBackoffMs= */ 1, /* maxBackoffMs= */ 1, /* failureHistoryMs= */ Duration.ofHours(1).toMillis(), /* retryRatio= */ 0, /* maxRetryBudget= */ 0);
+
+private final PeerSelector selector = new PeerSelector(SETTINGS);
+private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
   private final EpochChain epochs;
@@ -36,9 +49,9 @@ final class SourceRotation {
   private SyncMessage.@Nullable Request request;
   private Function<Configuration, List<Integer>> preferenceFinder = _ -> List.of();
   private List<Integer> preferredPeers = List.of();
-  private int sourceIndex;
+  private int source = NONE;
   private int timeoutCount;
-  private long turnStartMs;
+  private long requestedMs; private long nextProbeMs; private int probeIndex;
   private int lastAlivePeer = -1;
 
   /** The configuration whose voters are {@link #peers}; null before the first request. */
@@ -79,14 +92,17 @@ final class SourceRotation {
       peers.clear();
       peers.addAll(configuration.listVoters());
       peers.remove(Integer.valueOf(outbox.getSelf()));
-      sourceIndex = 0;
+      
       Collections.shuffle(peers, random);
       preferredPeers = preferenceFinder.apply(configuration);
       peers.removeAll(preferredPeers);
       peers.addAll(0, preferredPeers);
-      turnStartMs = clock.getNowMs();
-    }
-    return getSource();
+      source = NONE; }
+if (source == NONE) {
+long nowMs = clock.getNowMs();
+List<Integer> usable = preferredPeers.stream().filter(peer -> !selector.hasFailed(peer, nowMs) && selector.getLatencyMs(peer) < MAX_PREFERRED_LATENCY_MS).toList();
+source = selector.selectPeer(usable.isEmpty() ? peers : usable, nowMs); }
+return source;
   }
 
   void sendRequest(SyncMessage.Request next) {
@@ -95,7 +111,7 @@ final class SourceRotation {
 
   /** Sends a request whose timeout is doubled {@code doublingCount} times, up to a limit. */
   void sendRequest(SyncMessage.Request next, int doublingCount) {
-    int source = selectSource();
+    selectSource(); requestedMs = clock.getNowMs();
     request = next;
     deadline.restart(
         (2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs())
@@ -105,7 +121,7 @@ final class SourceRotation {
 
   /** Returns the request that {@code sender} has yet to answer, if any. */
   SyncMessage.@Nullable Request getRequestTo(int sender) {
-    return request != null && sender == getSource() ? request : null;
+    return request != null && sender == source ? request : null;
   }
 
   void onPeerAlive(int peer) {
@@ -116,12 +132,12 @@ final class SourceRotation {
   boolean replaceIfOverdue() {
     boolean isOverdue = request != null && deadline.hasExpired();
     if (isOverdue) {
-      int aliveIndex = lastAlivePeer == getSource() ? -1 : peers.indexOf(lastAlivePeer);
+      int aliveIndex = lastAlivePeer == source ? -1 : peers.indexOf(lastAlivePeer);
       timeoutCount++;
       startNextTurn(0);
       // Several dead sources can follow each other. Only once, since a liar is alive too.
       if (timeoutCount == 1 && aliveIndex >= 0) {
-        Collections.swap(peers, aliveIndex, Math.floorMod(sourceIndex, peers.size()));
+        source = peers.get(aliveIndex);
       }
     }
     return isOverdue;
@@ -148,30 +164,24 @@ final class SourceRotation {
 
   /** Reports and replaces a source whose answer no correct replica sends. */
   void rejectSource(String cause) {
-    misbehavior.reportMisbehavior(getSource(), cause);
+    misbehavior.reportMisbehavior(source, cause);
     startNextTurn(0);
   }
 
-  /** Replaces the source, between two requests, once it has had its turn for {@code turnMs}. */
-  void limitTurn(long turnMs) {
-    if (clock.getNowMs() - turnStartMs >= turnMs) {
-      startNextTurn(0);
-    }
-  }
+  /** Replaces the source at once. */
+void endTurn() { startNextTurn(0); }
 
-  /** Returns whether the source is one that feeds this observer. */
-  boolean isSourcePreferred() {
-    return !peers.isEmpty() && preferredPeers.contains(getSource());
-  }
+/**
+ * Like {@link #acceptAnswer} for a transfer that any peer can continue. The sample is the time for a full answer at this
+ * one's rate, so a source gains nothing by short answers.
+ */
+void acceptAndRank(long byteCount) {
+selector.recordSuccess(source, Math.max(1, clock.getNowMs() - requestedMs) * Limits.MAX_BATCH_BYTES / byteCount);
+if (clock.getNowMs() >= nextProbeMs) { nextProbeMs = clock.getNowMs() + (long) BLOCK_TIMEOUTS_PER_PROBE * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+probeIndex = (probeIndex + 1) % peers.size(); selector.resetPeer(peers.get(probeIndex)); } source = NONE;
+acceptAnswer(); }
 
-  private int getSource() {
-    return peers.get(Math.floorMod(sourceIndex, peers.size()));
-  }
-
-  private void startNextTurn(int delayMs) {
-    request = null;
-    sourceIndex++;
-    turnStartMs = clock.getNowMs();
+private void startNextTurn(int delayMs) { request = null; if (source != NONE) { selector.recordFailure(source, clock.getNowMs()); } source = NONE;
     deadline.restart(delayMs);
   }
 }

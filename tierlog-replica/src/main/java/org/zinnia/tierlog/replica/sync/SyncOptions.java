@@ -12,7 +12,7 @@ import org.zinnia.tierlog.protocol.cluster.Parameters;
  *
  * @param snapshotLagBlocks how far behind a replica must be to load a snapshot instead of replaying
  * @param stateRangeBytes how much of a snapshot one request asks for
- * @param backfillBytesPerSecond the base rate of the {@link BackfillPacer}
+ * @param backfillBytesPerSecond the limit on what backfill stores
  * @param peerBytesPerSecond the limit on the old history that this replica serves to one peer, and
  *     separately on the recent batches and blocks
  * @param totalBytesPerSecond those two limits for all peers together
@@ -43,7 +43,7 @@ public record SyncOptions(
     return new SyncOptions(
         Math.max(64, SNAPSHOT_LAG_MS / parameters.blockIntervalMs()),
         SyncMessage.StateRequest.MAX_LENGTH,
-        32 << 20,
+        128 << 20,
         64 << 20,
         128 << 20,
         List.of());

@@ -41,7 +41,9 @@ public final class HealthChecks {
   }
 
   /** A ready replica serves and is a whole copy of the log, so that another one may be wiped. */
-  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs) {
+  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs) { return checkReadiness(replica, monotonicMs, /* needsHistory= */ true); }
+
+private static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs, boolean needsHistory) {
     Optional<String> failure = checkService(replica, monotonicMs);
     if (replica == null || failure.isPresent()) {
       return failure;
@@ -49,17 +51,18 @@ public final class HealthChecks {
     ReplicaStatus status = replica.getStatus();
     return replica
         .findApplicationFault()
-        .or(() -> checkHistory(status))
-        .or(replica::findArchiveFailure)
+        .or(() -> checkHistory(status).or(replica::findArchiveFailure).filter(_ -> needsHistory))
         .or(() -> checkDiskLatency(status));
   }
 
   /**
    * Like {@link #checkReadiness}, but as of a block that is newer than the request. A status alone
    * may be that of a paused process whose member has moved on to another.
-   */
-  static Optional<String> confirmReadiness(@Nullable MonitoredReplica replica) {
-    Optional<String> failure = checkReadiness(replica, getMonotonicMs());
+ *
+ * @param needsHistory false if the other replica is only stopped, and keeps its disk
+ */
+static Optional<String> confirmReadiness(@Nullable MonitoredReplica replica, boolean needsHistory) {
+    Optional<String> failure = checkReadiness(replica, getMonotonicMs(), needsHistory);
     if (replica == null || failure.isPresent()) {
       return failure;
     }
@@ -72,7 +75,7 @@ public final class HealthChecks {
       Thread.currentThread().interrupt();
       return Optional.of("the check was interrupted");
     }
-    return checkReadiness(replica, getMonotonicMs());
+    return checkReadiness(replica, getMonotonicMs(), needsHistory);
   }
 
   private static Optional<String> checkDiskLatency(ReplicaStatus status) {

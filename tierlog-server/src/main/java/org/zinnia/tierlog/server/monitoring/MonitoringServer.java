@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.server.monitoring;
 
+import java.util.Objects;
 import com.sun.net.httpserver.HttpExchange;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -67,7 +68,7 @@ public final class MonitoringServer implements AutoCloseable {
         case "/livez" -> sendCheck(exchange, HealthChecks.checkLiveness(replica));
         case "/servingz" ->
             sendCheck(exchange, HealthChecks.checkService(replica, HealthChecks.getMonotonicMs()));
-        case "/readyz" -> sendCheck(exchange, HealthChecks.confirmReadiness(replica));
+        case "/readyz" -> sendCheck(exchange, HealthChecks.confirmReadiness(replica, !Objects.equals(exchange.getRequestURI().getQuery(), "exclude=history")));
         default -> sendText(exchange, 404, "expected /metrics, /livez, /servingz or /readyz");
       }
     }
