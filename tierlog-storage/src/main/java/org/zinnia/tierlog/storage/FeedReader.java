@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.storage;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,7 +121,9 @@ final class FeedReader implements EventStore.Reader {
   private HistoryUnavailableException describeMissingBatch(long number) {
     // A reader whose position has been pruned learns from where it can continue.
     long oldestBatch =
-        Arrays.stream(fileHeights).mapToObj(height -> new EventFile(disk, height)).flatMap(file -> findEntry(new GroupId(file, 0)).stream())
+        Arrays.stream(fileHeights)
+            .mapToObj(height -> new EventFile(disk, height))
+            .flatMap(file -> findEntry(new GroupId(file, 0)).stream())
             .mapToLong(EventFile.Entry::firstBatch)
             .findFirst()
             .orElse(feed.leafCount());

@@ -333,20 +333,32 @@ public sealed interface PeerMessage extends Encodable {
    *     starts after it
    * @param maxAnswerBytes the size from which the answer gets no further batch or chunk
    * @param heldPrefix the chunks of an interrupted transfer, which the answer omits
- * @param skippedBytes the answer omits the batches that one of this size would have, since those are on their way
- */
+   * @param skippedBytes the answer omits the batches that one of this size would have, since those
+   *     are on their way
+   */
   record BatchRequest(
       EngineId engine,
       long blockHeight,
       ProposalRef held,
       ProposalRef target,
       int maxAnswerBytes,
-      @Nullable PrefixDigest heldPrefix, int skippedBytes) implements Scoped {
-/** Creates a request that skips nothing. */
-public BatchRequest(EngineId engine, long blockHeight, ProposalRef held, ProposalRef target, int maxAnswerBytes, @Nullable PrefixDigest heldPrefix) { this(engine, blockHeight, held, target, maxAnswerBytes, heldPrefix, 0); }
+      @Nullable PrefixDigest heldPrefix,
+      int skippedBytes)
+      implements Scoped {
+    /** Creates a request that skips nothing. */
+    public BatchRequest(
+        EngineId engine,
+        long blockHeight,
+        ProposalRef held,
+        ProposalRef target,
+        int maxAnswerBytes,
+        @Nullable PrefixDigest heldPrefix) {
+      this(engine, blockHeight, held, target, maxAnswerBytes, heldPrefix, 0);
+    }
 
     public BatchRequest {
-      Checks.checkRange("maxAnswerBytes", maxAnswerBytes, 1, Integer.MAX_VALUE); Checks.checkRange("skippedBytes", skippedBytes, 0, 2L * Limits.MAX_BATCH_BYTES);
+      Checks.checkRange("maxAnswerBytes", maxAnswerBytes, 1, Integer.MAX_VALUE);
+      Checks.checkRange("skippedBytes", skippedBytes, 0, 2L * Limits.MAX_BATCH_BYTES);
       Checks.checkRange("blockHeight", blockHeight, 0, Limits.MAX_COUNTER);
     }
   }

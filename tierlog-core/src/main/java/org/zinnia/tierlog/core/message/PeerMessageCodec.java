@@ -146,7 +146,8 @@ public final class PeerMessageCodec {
               .write(m.held())
               .write(m.target())
               .writeInt(m.maxAnswerBytes())
-              .writeOptional(m.heldPrefix()).writeInt(m.skippedBytes());
+              .writeOptional(m.heldPrefix())
+              .writeInt(m.skippedBytes());
 
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
       case BlockRequest m ->
@@ -242,7 +243,8 @@ public final class PeerMessageCodec {
               ProposalRef.decode(in),
               ProposalRef.decode(in),
               in.readInt(),
-              in.readOptional(PrefixDigest::decode), in.readInt());
+              in.readOptional(PrefixDigest::decode),
+              in.readInt());
 
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       case BLOCK_REQUEST ->

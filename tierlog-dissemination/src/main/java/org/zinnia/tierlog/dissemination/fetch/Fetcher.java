@@ -74,10 +74,10 @@ public final class Fetcher {
   private int timeoutExponent;
   private int answerExponent;
 
-/** The peer whose last answer was long and useful, so that the round trip limits its rate. */
-private int distantPeer = NONE;
+  /** The peer whose last answer was long and useful, so that the round trip limits its rate. */
+  private int distantPeer = NONE;
 
-private boolean hasContinuation;
+  private boolean hasContinuation;
 
   /** Whether the last timeout may still turn out to have cut off an answer that was only slow. */
   private boolean isTimeoutUnconfirmed;
@@ -148,20 +148,32 @@ private boolean hasContinuation;
       candidates =
           failureCount == 0 && lastHelpfulPeer != NONE ? List.of(lastHelpfulPeer) : sample.toList();
     }
-    awaitAnswer(selector.selectPeer(candidates, clock.getNowMs())); outbox.send(source, request); }
+    awaitAnswer(selector.selectPeer(candidates, clock.getNowMs()));
+    outbox.send(source, request);
+  }
 
-/** Returns whether the next request should overlap the answer that {@code peer} is sending. */
-public boolean isContinuationDue(int peer) { return peer == source && peer == distantPeer && answerExponent == 0 && !hasContinuation; }
+  /** Returns whether the next request should overlap the answer that {@code peer} is sending. */
+  public boolean isContinuationDue(int peer) {
+    return peer == source && peer == distantPeer && answerExponent == 0 && !hasContinuation;
+  }
 
-/** Sends the source a request whose answer follows the current one. */
-public void sendContinuation(PeerMessage request) { hasContinuation = true; outbox.send(source, request); }
+  /** Sends the source a request whose answer follows the current one. */
+  public void sendContinuation(PeerMessage request) {
+    hasContinuation = true;
+    outbox.send(source, request);
+  }
 
-private void awaitAnswer(int peer) { requestedMs = clock.getNowMs(); source = peer; hasContinuation = false;
+  private void awaitAnswer(int peer) {
+    requestedMs = clock.getNowMs();
+    source = peer;
+    hasContinuation = false;
     hasProgress = false;
     failureCount++;
     allowances.put(source, MAX_ANSWER_BYTES);
     nextRequest.restart(timing.requestTimeoutMs());
-    answerTimeout.restart(getTimeoutMs());
+
+    // After a long answer, the source's egress scheduler delays the next one.
+    answerTimeout.restart((peer == distantPeer ? 3 : 1) * getTimeoutMs());
   }
 
   /**
@@ -225,10 +237,12 @@ private void awaitAnswer(int peer) { requestedMs = clock.getNowMs(); source = pe
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
 
-    boolean isLong = isAnswerLong(); allowances.remove(peer);
+    boolean isLong = isAnswerLong();
+    allowances.remove(peer);
     if (peer != source) {
       return;
-    } distantPeer = isLong && isUseful ? peer : NONE;
+    }
+    distantPeer = isLong && isUseful ? peer : NONE;
     source = NONE;
     answerExponent = Math.max(answerExponent - 1, 0);
     long elapsedMs = clock.getNowMs() - requestedMs;
@@ -236,7 +250,10 @@ private void awaitAnswer(int peer) { requestedMs = clock.getNowMs(); source = pe
       selector.recordSuccess(peer, elapsedMs);
       lastHelpfulPeer = hasProgress ? peer : NONE;
       failureCount = 0;
-      timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent; if (hasContinuation) { awaitAnswer(peer); }
+      timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
+      if (hasContinuation) {
+        awaitAnswer(peer);
+      }
     } else {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
@@ -251,9 +268,14 @@ private void awaitAnswer(int peer) { requestedMs = clock.getNowMs(); source = pe
    * timeout, or twice that for a long answer.
    */
   public boolean hasTimelyProgress() {
-    return hasProgress && clock.getNowMs() - requestedMs < (isAnswerLong() ? 2 : 1) * getTimeoutMs(); }
+    return hasProgress
+        && clock.getNowMs() - requestedMs < (isAnswerLong() ? 2 : 1) * getTimeoutMs();
+  }
 
-private boolean isAnswerLong() { return MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES) >= LONG_ANSWER_BYTES; }
+  private boolean isAnswerLong() {
+    return MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES)
+        >= LONG_ANSWER_BYTES;
+  }
 
   private long getTimeoutMs() {
     return (long) timing.requestTimeoutMs() << timeoutExponent;

@@ -67,8 +67,8 @@ final class LaneRepair {
   private @Nullable BatchRequest request;
   private @Nullable ProposalRef lastFetched;
 
-/** The size of the batches of the current answer so far. */
-private int answerBytes;
+  /** The size of the batches of the current answer so far. */
+  private int answerBytes;
 
   /** Whether the newest held batch has turned out not to lead to the requested one. */
   private boolean isOnOtherBranch;
@@ -114,7 +114,8 @@ private int answerBytes;
 
     if (delivery.pulled()) {
       fetcher.onAnswerPart(sender, delivery.body().getLength());
-      onFetched(sender, delivery.proposal(), isDuplicate); requestContinuation(sender, delivery.proposal());
+      onFetched(sender, delivery.proposal(), isDuplicate);
+      requestContinuation(sender, delivery.proposal());
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
@@ -126,13 +127,28 @@ private int answerBytes;
     }
   }
 
-  /** Asks for what follows the current answer, so that a distant source does not idle for a round trip. */
-private void requestContinuation(int sender, Proposal batch) {
-answerBytes = Math.min(answerBytes + batch.getBatch().byteCount(), Fetcher.LONG_ANSWER_BYTES);
-if (request != null && batch.getRef().equals(lastFetched) && fetcher.isContinuationDue(sender)) {
-fetcher.sendContinuation(new BatchRequest(request.engine(), store.getCommittedHeight(), batch.getRef(), request.target(), Fetcher.LONG_ANSWER_BYTES, null, Fetcher.LONG_ANSWER_BYTES - answerBytes)); } }
+  /**
+   * Asks for what follows the current answer, so that a distant source does not idle for a round
+   * trip.
+   */
+  private void requestContinuation(int sender, Proposal batch) {
+    answerBytes = Math.min(answerBytes + batch.getBatch().byteCount(), Fetcher.LONG_ANSWER_BYTES);
+    if (request != null
+        && batch.getRef().equals(lastFetched)
+        && fetcher.isContinuationDue(sender)) {
+      fetcher.sendContinuation(
+          new BatchRequest(
+              request.engine(),
+              store.getCommittedHeight(),
+              batch.getRef(),
+              request.target(),
+              Fetcher.LONG_ANSWER_BYTES,
+              null,
+              Fetcher.LONG_ANSWER_BYTES - answerBytes));
+    }
+  }
 
-/** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
+  /** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
   void onPushedChunk() {
     if (lane.isBodyArriving()) {
       chunkDeadlineMs = clock.getNowMs() + timing.laneTimeoutMs();
@@ -147,7 +163,8 @@ fetcher.sendContinuation(new BatchRequest(request.engine(), store.getCommittedHe
    * A long chain takes several answers, and only the last proves the others. While the log keeps
    * growing, they cannot be of a branch that leads nowhere.
    */
-  void onAnswerEnd(int sender) { answerBytes = 0;
+  void onAnswerEnd(int sender) {
+    answerBytes = 0;
     fetcher.onAnswerEnd(
         sender,
         request == null
@@ -234,7 +251,8 @@ fetcher.sendContinuation(new BatchRequest(request.engine(), store.getCommittedHe
   }
 
   private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
-    orphans.onRequested(target); answerBytes = 0;
+    orphans.onRequested(target);
+    answerBytes = 0;
     request =
         new BatchRequest(
             lane.getCommittee().getEngine(),

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -109,7 +108,6 @@ class CatchUpLoadTest {
 
   /** Bug 57. */
   @Test
-  
   void replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers() {
     assertThat(measureDistantReplayGain(48)).isPositive();
   }
@@ -146,6 +144,6 @@ class CatchUpLoadTest {
     }
     simulation.runLoad();
 
-    System.out.println("LAGS "+lags); return lags.getFirst() - lags.getLast();
+    return lags.getFirst() - lags.getLast();
   }
 }

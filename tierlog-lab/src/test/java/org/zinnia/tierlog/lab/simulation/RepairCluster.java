@@ -501,7 +501,8 @@ final class RepairCluster {
   void checkWholeOnceReady(Machine machine, Map<Item, Object> expected) {
     run.waitUntil(
         () ->
-            machine.getStatus().missingBlockCount() == 0 && machine.getServedHeight() >= lastHeight
+            machine.getStatus().missingBlockCount() == 0
+                && machine.getServedHeight() >= lastHeight
                 // Outcomes are stored, and served, from the block that certifies them on.
                 && machine
                         .getLog()

@@ -1,23 +1,31 @@
 package org.zinnia.tierlog.lab.simulation;
 
-import org.zinnia.tierlog.lab.simulation.cluster.Machine;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+
 /** Bug 57: a replica that keeps installing snapshots merges their spans. */
 class SpanMergeTest {
-  private final SnapshotCluster run = new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), 1);
+  private final SnapshotCluster run =
+      new SnapshotCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), 1);
   private final Machine machine = run.getMachine(3);
 
   @Test
   void theFilesOfMergedSpansAreDeleted() {
-    for (int round = 0; round < 5; round++) { installSnapshot(); waitUntilMerged(); }
+    for (int round = 0; round < 5; round++) {
+      installSnapshot();
+      waitUntilMerged();
+    }
 
-    assertThat(listFiles()).filteredOn(name -> name.matches("([0-9]+-)?(heights.index|outcomes.data)")).hasSize(4);
+    assertThat(listFiles())
+        .filteredOn(name -> name.matches("([0-9]+-)?(heights.index|outcomes.data)"))
+        .hasSize(4);
   }
 
   @ParameterizedTest(name = "after {0} operations")
@@ -36,7 +44,10 @@ class SpanMergeTest {
 
   @Test
   void aReplayOfTheWholeLogRepeatsTheMerge() {
-    for (int round = 0; round < 3; round++) { installSnapshot(); waitUntilMerged(); }
+    for (int round = 0; round < 3; round++) {
+      installSnapshot();
+      waitUntilMerged();
+    }
     machine.damageDisk(disk -> disk.createEmptyFile("must-verify"));
     machine.startProcess();
 
@@ -48,11 +59,25 @@ class SpanMergeTest {
   @ParameterizedTest(name = "segment {0} from the end")
   @ValueSource(ints = {1, 3, 5, 7, 9, 11, 13, 15})
   void aSegmentThatIsLostAfterAMergeIsRestored(int segmentCount) {
-    for (int round = 0; round < 2; round++) { installSnapshot(); waitUntilMerged(); }
-    String name = listFiles().stream().filter(file -> file.endsWith(".log")).toList().reversed().get(segmentCount);
-    machine.damageDisk(disk -> { disk.deleteFile(name); disk.createEmptyFile("must-verify"); });
+    for (int round = 0; round < 2; round++) {
+      installSnapshot();
+      waitUntilMerged();
+    }
+    String name =
+        listFiles().stream()
+            .filter(file -> file.endsWith(".log"))
+            .toList()
+            .reversed()
+            .get(segmentCount);
+    machine.damageDisk(
+        disk -> {
+          disk.deleteFile(name);
+          disk.createEmptyFile("must-verify");
+        });
     machine.startProcess();
-    run.waitUntil(() -> Objects.requireNonNull(machine.getStatus()).missingBlockCount() == 0, "the history is whole");
+    run.waitUntil(
+        () -> Objects.requireNonNull(machine.getStatus()).missingBlockCount() == 0,
+        "the history is whole");
 
     run.checkEquivalence(machine, run.getMachine(0));
   }
@@ -61,7 +86,9 @@ class SpanMergeTest {
     machine.killProcess();
     run.commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
     machine.startProcess();
-    run.waitUntil(() -> Objects.requireNonNull(machine.getStatus()).installedSnapshotCount() > 0, "a snapshot is installed");
+    run.waitUntil(
+        () -> Objects.requireNonNull(machine.getStatus()).installedSnapshotCount() > 0,
+        "a snapshot is installed");
   }
 
   private void waitUntilMerged() {

@@ -32,7 +32,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Restores missing blocks: first those that damage has cut off the end of the log, then the store's
- * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time: the one that has been fastest.
+ * gaps and lost blocks, lowest first. It downloads what the store lacks from one peer at a time:
+ * the one that has been fastest.
  *
  * <p>If the lowest range stalls, a {@link HorizonFetcher} finds out whether peers have pruned it.
  * If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers have
@@ -40,14 +41,10 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  */
 public final class Backfill {
   /** Bounds the time for which a restore from the own disk holds the protocol thread. */
-private static final int SALVAGED_BLOCKS_PER_POLL = 16;
-
-  
+  private static final int SALVAGED_BLOCKS_PER_POLL = 16;
 
   /** A range gives way to the next after this many rounds of requests without progress. */
   private static final int MAX_STALLED_ROUNDS = 2;
-
-  
 
   private static final System.Logger LOGGER = System.getLogger(Backfill.class.getName());
 
@@ -90,10 +87,9 @@ private static final int SALVAGED_BLOCKS_PER_POLL = 16;
   private long stalledHeight;
 
   /** What has been stored since the last request. */
-private long answerBytes;
+  private long answerBytes;
 
   private long nextSearchMs = Long.MIN_VALUE;
-  
 
   public Backfill(
       StepClock clock,
@@ -188,9 +184,12 @@ private long answerBytes;
   }
 
   private void extendRange(SpanExtender current) {
-    
 
-    for (int count = 0; current.isSalvageDue() && budget.isAvailable(); count++) { if (count == SALVAGED_BLOCKS_PER_POLL) { clock.schedulePoll(clock.getNowMs() + 1); return; }
+    for (int count = 0; current.isSalvageDue() && budget.isAvailable(); count++) {
+      if (count == SALVAGED_BLOCKS_PER_POLL) {
+        clock.schedulePoll(clock.getNowMs() + 1);
+        return;
+      }
       budget.chargeBytes(current.salvageNextBlock());
     }
     if (current.getHeight() != lastHeight) {
@@ -209,11 +208,11 @@ private long answerBytes;
     if (current.isComplete() || current.needsRuns()) {
       clock.requestPoll();
     } else if (sources.isReady() && budget.isAvailable()) {
-      
+
       sources.sendRequest(current.createRequest());
-      
+
       requestsSinceProgress++;
-      
+
       answerBytes = 0;
     }
   }
@@ -248,8 +247,8 @@ private long answerBytes;
       // The request was that of an earlier extender.
       sources.acceptAnswer();
     } else if (extender.addBlocks(sender, answer)) {
-      budget.chargeBytes(
-          (long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES); sources.acceptAndRank((long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES);
+      budget.chargeBytes((long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES);
+      sources.acceptAndRank((long) answer.blocks().size() * HistoryReader.RECORD_COST_BYTES);
     } else if (answer.certificate() == null) {
       sources.skipSource();
     } else {
@@ -273,7 +272,8 @@ private long answerBytes;
     if (!end.request().equals(sources.getRequestTo(sender))) {
       return;
     }
-    if (answerBytes > 0) { sources.acceptAndRank(answerBytes);
+    if (answerBytes > 0) {
+      sources.acceptAndRank(answerBytes);
     } else {
       sources.skipSource();
     }

@@ -61,8 +61,12 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     int start =
         findStartIndex(
             batches.stream().map(StoredBatch::ref).toList(), request.held(), request.target());
-    for (long skippedBytes = 0; skippedBytes < request.skippedBytes() && start < batches.size(); start++) { skippedBytes += store.readBatch(batches.get(start).position()).body().getLength(); }
-int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
+    for (long skippedBytes = 0;
+        skippedBytes < request.skippedBytes() && start < batches.size();
+        start++) {
+      skippedBytes += store.readBatch(batches.get(start).position()).body().getLength();
+    }
+    int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     long byteCount = 0;
     int maxBytes = request.maxAnswerBytes();
     for (int index = start; index < end && byteCount < Math.min(answerBytes, maxBytes); index++) {

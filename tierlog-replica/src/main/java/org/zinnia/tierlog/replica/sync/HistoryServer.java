@@ -129,7 +129,7 @@ public final class HistoryServer {
   /** A lane has one request outstanding, so its replay gets one answer for each round trip. */
   private boolean needsLongAnswers(int peer) {
     Epoch epoch = epochs.getLatestEpoch();
-    return getLogBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
+    return logRate.getBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
         && epoch.getValidators().contains(peer)
         && epoch.getValidators().contains(self)
         && !epoch.getMember(peer).region().equals(epoch.getMember(self).region());
@@ -221,10 +221,6 @@ public final class HistoryServer {
 
   public void onCommitted(CommittedBlock block) {
     logRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
-  }
-
-  public long getLogBytesPerSecond() {
-    return logRate.getBytesPerSecond();
   }
 
   public void poll() {

@@ -192,10 +192,7 @@ final class PeerSweep {
     }
     if (isWriting) {
       clock.schedulePoll(clock.getNowMs() + WRITE_POLL_MS);
-    } else if (isRunning()
-        && idlePause.hasExpired()
-        && sources.isReady()
-        && budget.isAvailable()) {
+    } else if (isRunning() && idlePause.hasExpired() && sources.isReady() && budget.isAvailable()) {
       if (copy != null) {
         sendRequest(Objects.requireNonNull(copy.getRequest()));
       } else if (download != null) {
@@ -449,8 +446,7 @@ final class PeerSweep {
 
   private void acceptAnswer(SyncMessage answer) {
     sources.acceptAnswer();
-    budget.chargeBytes(
-        (long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength());
+    budget.chargeBytes((long) HistoryReader.RECORD_COST_BYTES + answer.toBytes().getLength());
   }
 
   private void endCopy(BlockCopy ended) {

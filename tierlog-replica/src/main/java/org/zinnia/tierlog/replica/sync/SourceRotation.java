@@ -1,8 +1,6 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.time.Duration;
-import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.PeerSelector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,29 +13,43 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * The one peer that a transfer is asking, and its one outstanding request. A {@link PeerSelector} chooses each source: first the untried ones in a random order, then the fastest, and among those whose turn has failed or ended, the one that has waited longest. The timeout grows only after several sources in a row have missed it, which points
- * to this replica's own link.
+ * The one peer that a transfer is asking, and its one outstanding request. A {@link PeerSelector}
+ * chooses each source: first the untried ones in a random order, then the fastest, and among those
+ * whose turn has failed or ended, the one that has waited longest. The timeout grows only after
+ * several sources in a row have missed it, which points to this replica's own link.
  */
 final class SourceRotation {
   private static final int TIMEOUTS_PER_DOUBLING = 4;
-  private static final int MAX_DOUBLINGS = 3; private static final int NONE = -1;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final int NONE = -1;
 
-/** Without probes, a slow source would stay the only choice after all others have failed once. */
-private static final int BLOCK_TIMEOUTS_PER_PROBE = 16;
+  /** Without probes, a slow source would stay the only choice after all others have failed once. */
+  private static final int BLOCK_TIMEOUTS_PER_PROBE = 16;
 
+  /** An observer's own source spares the voters, but must not delay the history for ever. */
+  private static final long MAX_PREFERRED_LATENCY_MS = 60_000;
 
-/** An observer's own source spares the voters, but must not delay the history for ever. */
-private static final long MAX_PREFERRED_LATENCY_MS = 60_000;
+  /**
+   * A failure only puts a peer behind the others, so that a round of failures reaches each peer
+   * once.
+   */
+  private static final PeerSelector.Settings SETTINGS =
+      new PeerSelector.Settings(
+          /* initialLatencyMs= */ 0,
+          /* minBackoffMs= */ 1,
+          /* maxBackoffMs= */ 1,
+          /* failureHistoryMs= */ Duration.ofHours(1).toMillis(),
+          /* retryRatio= */ 0,
+          /* maxRetryBudget= */ 0);
 
-  /** A failure only puts a peer behind the others, so that a round of failures reaches each peer once. */
-private static final PeerSelector.Settings SETTINGS = new PeerSelector.Settings(/* initialLatencyMs= */ 0, /* minBackoffMs= */ 1, /* maxBackoffMs= */ 1, /* failureHistoryMs= */ Duration.ofHours(1).toMillis(), /* retryRatio= */ 0, /* maxRetryBudget= */ 0);
-
-private final PeerSelector selector = new PeerSelector(SETTINGS);
-private final StepClock clock;
+  private final PeerSelector selector = new PeerSelector(SETTINGS);
+  private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
   private final EpochChain epochs;
@@ -51,7 +63,9 @@ private final StepClock clock;
   private List<Integer> preferredPeers = List.of();
   private int source = NONE;
   private int timeoutCount;
-  private long requestedMs; private long nextProbeMs; private int probeIndex;
+  private long requestedMs;
+  private long nextProbeMs;
+  private int probeIndex;
   private int lastAlivePeer = -1;
 
   /** The configuration whose voters are {@link #peers}; null before the first request. */
@@ -92,17 +106,25 @@ private final StepClock clock;
       peers.clear();
       peers.addAll(configuration.listVoters());
       peers.remove(Integer.valueOf(outbox.getSelf()));
-      
+
       Collections.shuffle(peers, random);
       preferredPeers = preferenceFinder.apply(configuration);
       peers.removeAll(preferredPeers);
       peers.addAll(0, preferredPeers);
-      source = NONE; }
-if (source == NONE) {
-long nowMs = clock.getNowMs();
-List<Integer> usable = preferredPeers.stream().filter(peer -> !selector.hasFailed(peer, nowMs) && selector.getLatencyMs(peer) < MAX_PREFERRED_LATENCY_MS).toList();
-source = selector.selectPeer(usable.isEmpty() ? peers : usable, nowMs); }
-return source;
+      source = NONE;
+    }
+    if (source == NONE) {
+      long nowMs = clock.getNowMs();
+      List<Integer> usable =
+          preferredPeers.stream()
+              .filter(
+                  peer ->
+                      !selector.hasFailed(peer, nowMs)
+                          && selector.getLatencyMs(peer) < MAX_PREFERRED_LATENCY_MS)
+              .toList();
+      source = selector.selectPeer(usable.isEmpty() ? peers : usable, nowMs);
+    }
+    return source;
   }
 
   void sendRequest(SyncMessage.Request next) {
@@ -111,7 +133,8 @@ return source;
 
   /** Sends a request whose timeout is doubled {@code doublingCount} times, up to a limit. */
   void sendRequest(SyncMessage.Request next, int doublingCount) {
-    selectSource(); requestedMs = clock.getNowMs();
+    selectSource();
+    requestedMs = clock.getNowMs();
     request = next;
     deadline.restart(
         (2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs())
@@ -169,19 +192,35 @@ return source;
   }
 
   /** Replaces the source at once. */
-void endTurn() { startNextTurn(0); }
+  void endTurn() {
+    startNextTurn(0);
+  }
 
-/**
- * Like {@link #acceptAnswer} for a transfer that any peer can continue. The sample is the time for a full answer at this
- * one's rate, so a source gains nothing by short answers.
- */
-void acceptAndRank(long byteCount) {
-selector.recordSuccess(source, Math.max(1, clock.getNowMs() - requestedMs) * Limits.MAX_BATCH_BYTES / byteCount);
-if (clock.getNowMs() >= nextProbeMs) { nextProbeMs = clock.getNowMs() + (long) BLOCK_TIMEOUTS_PER_PROBE * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
-probeIndex = (probeIndex + 1) % peers.size(); selector.resetPeer(peers.get(probeIndex)); } source = NONE;
-acceptAnswer(); }
+  /**
+   * Like {@link #acceptAnswer} for a transfer that any peer can continue. The sample is the time
+   * for a full answer at this one's rate, so a source gains nothing by short answers.
+   */
+  void acceptAndRank(long byteCount) {
+    selector.recordSuccess(
+        source, Math.max(1, clock.getNowMs() - requestedMs) * Limits.MAX_BATCH_BYTES / byteCount);
+    if (clock.getNowMs() >= nextProbeMs) {
+      nextProbeMs =
+          clock.getNowMs()
+              + (long) BLOCK_TIMEOUTS_PER_PROBE
+                  * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+      probeIndex = (probeIndex + 1) % peers.size();
+      selector.resetPeer(peers.get(probeIndex));
+    }
+    source = NONE;
+    acceptAnswer();
+  }
 
-private void startNextTurn(int delayMs) { request = null; if (source != NONE) { selector.recordFailure(source, clock.getNowMs()); } source = NONE;
+  private void startNextTurn(int delayMs) {
+    request = null;
+    if (source != NONE) {
+      selector.recordFailure(source, clock.getNowMs());
+    }
+    source = NONE;
     deadline.restart(delayMs);
   }
 }

@@ -127,13 +127,7 @@ public final class LogService implements BindableService, AutoCloseable {
         ServerInterceptors.intercept(
             LogGrpc.bindService(
                 new LogEndpoints(
-                    epochs,
-                    member,
-                    replica,
-                    submitHandler,
-                    handlers,
-                    horizons,
-                    reads)),
+                    epochs, member, replica, submitHandler, handlers, horizons, reads)),
             new EgressInterceptor(egress),
             new AccessInterceptor(epochs, member, this::isServing, limits));
     var _ =

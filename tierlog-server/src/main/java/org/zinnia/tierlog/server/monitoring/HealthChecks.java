@@ -41,9 +41,12 @@ public final class HealthChecks {
   }
 
   /** A ready replica serves and is a whole copy of the log, so that another one may be wiped. */
-  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs) { return checkReadiness(replica, monotonicMs, /* needsHistory= */ true); }
+  static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs) {
+    return checkReadiness(replica, monotonicMs, /* needsHistory= */ true);
+  }
 
-private static Optional<String> checkReadiness(@Nullable MonitoredReplica replica, long monotonicMs, boolean needsHistory) {
+  private static Optional<String> checkReadiness(
+      @Nullable MonitoredReplica replica, long monotonicMs, boolean needsHistory) {
     Optional<String> failure = checkService(replica, monotonicMs);
     if (replica == null || failure.isPresent()) {
       return failure;
@@ -58,10 +61,11 @@ private static Optional<String> checkReadiness(@Nullable MonitoredReplica replic
   /**
    * Like {@link #checkReadiness}, but as of a block that is newer than the request. A status alone
    * may be that of a paused process whose member has moved on to another.
- *
- * @param needsHistory false if the other replica is only stopped, and keeps its disk
- */
-static Optional<String> confirmReadiness(@Nullable MonitoredReplica replica, boolean needsHistory) {
+   *
+   * @param needsHistory false if the other replica is only stopped, and keeps its disk
+   */
+  static Optional<String> confirmReadiness(
+      @Nullable MonitoredReplica replica, boolean needsHistory) {
     Optional<String> failure = checkReadiness(replica, getMonotonicMs(), needsHistory);
     if (replica == null || failure.isPresent()) {
       return failure;

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.server.monitoring;
 
-import java.util.Objects;
 import com.sun.net.httpserver.HttpExchange;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,12 @@ public final class MonitoringServer implements AutoCloseable {
         case "/livez" -> sendCheck(exchange, HealthChecks.checkLiveness(replica));
         case "/servingz" ->
             sendCheck(exchange, HealthChecks.checkService(replica, HealthChecks.getMonotonicMs()));
-        case "/readyz" -> sendCheck(exchange, HealthChecks.confirmReadiness(replica, !Objects.equals(exchange.getRequestURI().getQuery(), "exclude=history")));
+        case "/readyz" ->
+            sendCheck(
+                exchange,
+                HealthChecks.confirmReadiness(
+                    replica,
+                    !Objects.equals(exchange.getRequestURI().getQuery(), "exclude=history")));
         default -> sendText(exchange, 404, "expected /metrics, /livez, /servingz or /readyz");
       }
     }

@@ -126,7 +126,8 @@ class MonitoringServerTest {
         monitoring.setReplica(replica);
         Conditions.waitUntil("backfill", () -> fetchPage("/readyz").startsWith("503 backfilling"));
         assertThat(fetchPage("/servingz")).startsWith("200");
-        assertThat(fetchPage("/readyz?exclude=history")).startsWith("200"); assertThat(fetchPage("/metrics")).contains("tierlog_ready 0.0", "tierlog_serving 1.0");
+        assertThat(fetchPage("/readyz?exclude=history")).startsWith("200");
+        assertThat(fetchPage("/metrics")).contains("tierlog_ready 0.0", "tierlog_serving 1.0");
 
         isBackfillBlocked.set(false);
         Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
