@@ -121,6 +121,9 @@ public final class Engine {
     this.highest = state.lock();
     this.voter = createVoter(state.view());
     this.stepDown = new LeaderStepDown(config, peers, clock, state.view());
+    if (stage.isStarting() && !isFirstViewUnused()) {
+      timer.onRestart();
+    }
     // The lock may be the only copy of a commit certificate after a restart of all validators.
     peers.send(
         config.self(),

@@ -29,6 +29,10 @@ final class ViewTimer {
    */
   private static final int SYNCS_PER_TIMEOUT = 16;
 
+  /** For this many base timeouts, a restarted process runs cold code and drains a backlog. */
+  private static final int COLD_TIMEOUT_COUNT = 8;
+
+  private static final int COLD_TIMEOUT_FACTOR = 3;
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EngineConfig config;
@@ -38,6 +42,7 @@ final class ViewTimer {
   private final Deque<SentVote> votes = new ArrayDeque<>();
 
   private int failedRoundCount;
+  private long coldUntilMs = Long.MIN_VALUE;
   private long earliestExpiryMs;
   private long lastProgressMs;
   private long lastMessageMs;
@@ -54,6 +59,11 @@ final class ViewTimer {
     this.clock = clock;
     this.lastPollMs = clock.getNowMs();
     restartRound();
+  }
+
+  /** Lengthens the timeouts for a while. That matters only if a quorum needs cold validators. */
+  void onRestart() {
+    coldUntilMs = clock.getNowMs() + (long) COLD_TIMEOUT_COUNT * config.baseTimeoutMs();
   }
 
   /** Rounds advance only by quorum, so the backoff does not grow while a quorum is absent. */
@@ -140,7 +150,7 @@ final class ViewTimer {
     lastMessageMs = Math.max(lastMessageMs, Math.min(nowMs, lastMessageMs + stallMs));
     lastPollMs = nowMs;
     clock.schedulePoll(nowMs + config.getKeepaliveIntervalMs());
-    long factor = Math.min(getBackoffFactor(), MAX_SILENCE_FACTOR);
+    long factor = Math.clamp(getBackoffFactor(), getColdFactor(), MAX_SILENCE_FACTOR);
     return isConnectionLost || clock.isDue(lastMessageMs + factor * config.getSilenceTimeoutMs());
   }
 
@@ -156,12 +166,18 @@ final class ViewTimer {
         isWorkOverdue || hasLeaderReportedLateness ? Math.min(workOverdueSinceMs, nowMs) : NEVER;
     long startMs = Math.min(lastProgressMs, votes.isEmpty() ? NEVER : votes.getFirst().timeMs());
     long dueMs = Math.min(startMs + config.baseTimeoutMs(), workOverdueSinceMs);
-    long syncAllowanceMs = Math.max(0, SYNCS_PER_TIMEOUT * syncMs - config.baseTimeoutMs());
-    if (!clock.isDue(dueMs + syncAllowanceMs)) {
+    long ownDelayMs =
+        Math.max((long) getColdFactor() * config.baseTimeoutMs(), SYNCS_PER_TIMEOUT * syncMs)
+            - config.baseTimeoutMs();
+    if (!clock.isDue(dueMs + ownDelayMs)) {
       return false;
     }
     timelySinceMs = nowMs;
-    return clock.isDue(earliestExpiryMs + syncAllowanceMs);
+    return clock.isDue(earliestExpiryMs + ownDelayMs);
+  }
+
+  private int getColdFactor() {
+    return clock.isDue(coldUntilMs) ? 1 : COLD_TIMEOUT_FACTOR;
   }
 
   private int getBackoffFactor() {

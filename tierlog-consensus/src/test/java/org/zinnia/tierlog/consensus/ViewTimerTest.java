@@ -108,6 +108,15 @@ class ViewTimerTest {
     assertThat(timer.pollLateness(false, 0)).isTrue();
   }
 
+  @Test
+  void aRestartedValidatorWaitsThreeTimesAsLongForEightTimeouts() {
+    timer.onRestart();
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(3 * TIMEOUT_MS);
+    advanceTime(5 * TIMEOUT_MS);
+    timer.onProgress(1);
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(TIMEOUT_MS);
+  }
+
   private void failRounds(int roundCount) {
     for (int round = 0; round < roundCount; round++) {
       timer.onNewRound();

@@ -206,11 +206,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       epochs.addListener(_ -> Thread.startVirtualThread(update));
       // The protocol thread may have committed a record meanwhile.
       update.run();
-      new CandidateConnector(
-              epochs,
-              self,
-              () -> protocol.getStatus().topLayerView().round(),
-              transport::openControlLink)
+      new CandidateConnector(epochs, self, protocol::getStatus, transport::openLink)
           .startTimer(loops.getControlLoop());
       addResource(
           new BackgroundTask(

@@ -60,7 +60,7 @@ final class LabUpCommand implements Callable<Integer> {
   @Option(
       names = "--aot-cache",
       negatable = true,
-      description = "First build the JVMs' cache (default: for one replica, or many per core).")
+      description = "First build the JVMs' cache (default: for one replica, or for many).")
   @Nullable Boolean usesAotCache;
 
   @Option(

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.lab.cluster.MeasuredProcess;
 import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.lab.cluster.ReplicaProcesses;
 import org.zinnia.tierlog.lab.cluster.TemporaryLab;
+import org.zinnia.tierlog.lab.fault.FaultAction;
 import org.zinnia.tierlog.lab.fault.FaultSchedule;
 import org.zinnia.tierlog.lab.history.CheckReport;
 import org.zinnia.tierlog.lab.history.HistoryChecker;
@@ -116,7 +117,12 @@ public record StressBench(
                 /* basePort= */ null,
                 List.of(),
                 /* application= */ null));
-    new LabLauncher(lab, progress).startLab(LaunchOptions.DEFAULT);
+    // The cache takes half a minute to build, and matters only to a replica that starts under load.
+    boolean usesAotCache =
+        plan.stressCase().stress() instanceof Failure failure
+            && (failure.action() == FaultAction.CRASH || failure.action() == FaultAction.CUT_POWER);
+    new LabLauncher(lab, progress)
+        .startLab(new LaunchOptions(null, null, List.of(), usesAotCache, null, null));
     if (cpuCount != null) {
       for (ProcessId id : new ReplicaProcesses(lab).findProcesses(lab.getMembers())) {
         MeasuredProcess replica = new MeasuredProcess(id);

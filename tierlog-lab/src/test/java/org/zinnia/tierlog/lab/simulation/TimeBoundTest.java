@@ -58,6 +58,14 @@ class TimeBoundTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 560: a longer delay without a queue shrinks the order window",
+      withExceptions = AssertionError.class)
+  void instructionsAreSavedWithinThreeSecondsWhileLeadersDelayUpToTheirDeadlines() {
+    checkWorstSecond("delay_to_deadlines:even", 3000);
+  }
+
   private static void checkWorstSecond(String fault, long boundMs) {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       assertThat(runLoad(fault, seed).worstP99Ms()).as("seed %d", seed).isLessThan(boundMs);

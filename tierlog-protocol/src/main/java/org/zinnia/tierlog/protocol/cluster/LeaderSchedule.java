@@ -97,6 +97,10 @@ final class LeaderSchedule {
     return cached.candidates();
   }
 
+  int getSuccessor(int leader) {
+    return getFirstCandidate(rotation.indexOf(leader) + 1L);
+  }
+
   int getRegionRank(int member) {
     return regionRanks.getOrDefault(getRegion(member), 0);
   }

@@ -111,6 +111,11 @@ public final class ValidatorSet {
     return schedule.getLeader(view);
   }
 
+  /** Returns the member whose turn as candidate 0 follows that of {@code leader}. */
+  public int getSuccessor(int leader) {
+    return schedule.getSuccessor(leader);
+  }
+
   /** Returns 0 for a member of the leader region, and more for a member of a smaller region. */
   public int getRegionRank(int member) {
     return schedule.getRegionRank(member);

@@ -33,6 +33,7 @@ class LeaderScheduleTest {
   void aDeposedLeaderWaitsForEveryoneElseAndIsAmongTheLastCandidates() {
     assertThat(leaders).containsExactlyInAnyOrderElementsOf(validators.getMembers());
     for (int round = 1; round <= Quorums.getFaultTolerance(SIZE); round++) {
+      assertThat(validators.getSuccessor(leaders.get(round - 1))).isEqualTo(leaders.get(round));
       assertThat(validators.getCandidates(round).subList(SIZE - round, SIZE))
           .hasSameElementsAs(leaders.subList(0, round));
     }

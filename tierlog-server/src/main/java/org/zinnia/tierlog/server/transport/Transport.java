@@ -229,12 +229,8 @@ public final class Transport implements Network {
     context.inbound().budgets().chargeMisbehavior(peer);
   }
 
-  /** Dials {@code peer}, unless it already has a control connection. */
-  public void openControlLink(int peer) {
-    openLink(peer, TrafficClass.CONTROL);
-  }
-
-  private void openLink(int peer, TrafficClass trafficClass) {
+  /** Dials {@code peer}, unless it already has a connection of {@code trafficClass}. */
+  public void openLink(int peer, TrafficClass trafficClass) {
     PeerLink link = getLink(peer, trafficClass);
     link.getLoop().execute(link::openConnection);
   }
