@@ -1,6 +1,6 @@
 # Bug 62: what liars can still do within the limits
 
-**Found by** the project's own journal ([budgets](peer-budgets.md), [leader changes](leader-changes.md), [containment](containment.md)). **Open.**
+**Found by** the project's own journal ([budgets](peer-budgets.md), [leader changes](leader-changes.md), [containment](containment.md)). **A limit:** such a leader cannot be told from a correct one with a distant quorum, and [a tighter rule](view-timer.md#options) failed again. What it may cost is [bug 560](bug-560-delay-shrinks-order-window.md).
 
 | Part | How it shows | Cause, and the obstacle | Test |
 |---|---|---|---|
