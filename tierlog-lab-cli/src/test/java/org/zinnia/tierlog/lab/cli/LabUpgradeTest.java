@@ -17,6 +17,7 @@ import org.zinnia.tierlog.lab.cluster.LabOptions;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -41,7 +42,7 @@ class LabUpgradeTest {
             genesis.seed(),
             1,
             genesis.parameters(),
-            genesis.members(),
+            genesis.members().stream().map(LabUpgradeTest::removeEncryptionKey).toList(),
             ProtocolVersion.FIRST));
 
     assertThat(runCommand("lab up --dir %s", directory).assertSuccess().err())
@@ -54,5 +55,20 @@ class LabUpgradeTest {
             "submit --lab %s --member 0 --from 0:0 --to 1:0 --amount 5 --wait-outcome --receipts %s",
             directory, directory.resolve("receipts"))
         .assertSuccess();
+  }
+
+  private static Member removeEncryptionKey(Member member) {
+    return new Member(
+        member.name(),
+        member.region(),
+        member.peerAddress(),
+        member.clientAddress(),
+        member.voteKey(),
+        member.possessionProof(),
+        member.replyKey(),
+        member.tlsCertificate(),
+        member.clientKeys(),
+        member.accountCount(),
+        member.openingBalance());
   }
 }
