@@ -29,6 +29,12 @@ final class QueueSchema {
   /** The key's constant last byte gives each queue a Merkle leaf of its own. */
   static final Table QUEUES = new Table(3, "queues", Long.BYTES + 1);
 
+  /**
+   * The keys of {@link #QUEUES} again. Neighbours share a leaf here, so an absent one is found
+   * faster.
+   */
+  static final Table QUEUED_ACCOUNTS = new Table(7, "queued_accounts", Long.BYTES);
+
   static final Table QUEUED_COUNTS = new Table(4, "queued_counts", Long.BYTES);
   static final Table CHANGED_ACCOUNTS = new Table(5, "changed_accounts", Long.BYTES);
   static final Table VARIABLES = new Table(6, "variables", Long.BYTES);
@@ -54,7 +60,15 @@ final class QueueSchema {
               QUEUE_FULL,
               NOT_QUEUED),
           List.of(PAYMENT_SETTLED, PAYMENT_RETURNED),
-          List.of(BALANCES, LIMITS, POSITIONS, QUEUES, QUEUED_COUNTS, CHANGED_ACCOUNTS, VARIABLES));
+          List.of(
+              BALANCES,
+              LIMITS,
+              POSITIONS,
+              QUEUES,
+              QUEUED_ACCOUNTS,
+              QUEUED_COUNTS,
+              CHANGED_ACCOUNTS,
+              VARIABLES));
 
   private QueueSchema() {}
 }

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
@@ -23,14 +22,19 @@ record Queues(State state) {
   }
 
   boolean hasPayments(long account) {
-    return state.getValue(QueueSchema.QUEUES, createKey(account)) != null;
+    return state.getLong(QueueSchema.QUEUED_ACCOUNTS, account, 0) != 0;
+  }
+
+  private byte[] readQueue(long account) {
+    return hasPayments(account)
+        ? state.getValue(QueueSchema.QUEUES, createKey(account))
+        : new byte[0];
   }
 
   List<QueuePayment> listPayments(long account) {
-    byte[] value = state.getValue(QueueSchema.QUEUES, createKey(account));
+
     List<QueuePayment> payments = new ArrayList<>();
-    for (ByteBuffer buffer = ByteBuffer.wrap(value == null ? new byte[0] : value);
-        buffer.hasRemaining(); ) {
+    for (ByteBuffer buffer = ByteBuffer.wrap(readQueue(account)); buffer.hasRemaining(); ) {
       payments.add(QueuePayment.readFrom(buffer));
     }
     return payments;
@@ -39,7 +43,7 @@ record Queues(State state) {
   /** Returns false if the account's or its member's queues are full. */
   boolean tryAppend(QueuePayment payment) {
     byte[] key = createKey(payment.payer());
-    byte[] value = Objects.requireNonNullElse(state.getValue(QueueSchema.QUEUES, key), new byte[0]);
+    byte[] value = readQueue(payment.payer());
     int member = QueuePayment.getMember(payment.payer());
     long queuedCount = state.getLong(QueueSchema.QUEUED_COUNTS, member, 0);
     if (value.length == MAX_PER_ACCOUNT * QueuePayment.BYTES || queuedCount == MAX_PER_MEMBER) {
@@ -50,6 +54,9 @@ record Queues(State state) {
         QueueSchema.QUEUES,
         key,
         payment.writeTo(ByteBuffer.allocate(value.length + QueuePayment.BYTES).put(value)).array());
+    if (value.length == 0) {
+      state.putLong(QueueSchema.QUEUED_ACCOUNTS, payment.payer(), 1);
+    }
     markChanged(payment.payer());
     return true;
   }
@@ -65,6 +72,7 @@ record Queues(State state) {
         state.getLong(QueueSchema.QUEUED_COUNTS, member, 0) - removedCount);
     if (remaining.isEmpty()) {
       state.removeValue(QueueSchema.QUEUES, createKey(account));
+      state.removeValue(QueueSchema.QUEUED_ACCOUNTS, LongCodec.encodeKey(account));
     } else {
       ByteBuffer buffer = ByteBuffer.allocate(remaining.size() * QueuePayment.BYTES);
       remaining.forEach(payment -> payment.writeTo(buffer));

@@ -297,7 +297,7 @@ public final class RowPage {
     }
   }
 
-  private boolean hasRow(int slot) {
+  public boolean hasRow(int slot) {
     return rowCount == SLOT_COUNT || (data[slot >> 3] & (1 << (slot & 7))) != 0;
   }
 

@@ -79,9 +79,12 @@ public final class MerkleState {
 
   /** See {@link State#getLong}. */
   public long getLong(Table table, long key, long defaultValue) {
-    RowPage page = findCompactPage(table, key);
-    if (page != null) {
+    RowPage page = table.keyBytes() == Long.BYTES ? cache.findPage(table, key) : null;
+    if (page != null && page.hasCompactLong(RowPage.getSlot(key))) {
       return page.getCompactLong(RowPage.getSlot(key));
+    }
+    if (page != null && !page.hasRow(RowPage.getSlot(key))) {
+      return defaultValue;
     }
     byte[] value = getValue(table, LongCodec.encodeKey(key));
     return value == null ? defaultValue : LongCodec.decodeValue(value);
