@@ -88,9 +88,21 @@ What was wrong:
 Up to a million accounts, the difference is 0.14 to 0.18 µs, or 2% of a core at 120,000/s. The profile has no single cause: events take about 50 ns, the payload's wrappers about 50, and
 four checked accesses with an undo log the rest. The benchmark has four members, so it omits the 300 feed accumulators that a real block updates.
 
-What to try next, with the share of the profile that each could remove:
+## A second attempt
 
-1. Execute from the batch in place. Reading it allocates, zeroes, copies and checksums 400 bytes a transfer: 95 ns, and it evicts the pages' objects from L2.
-2. Pass a run as one buffer with offsets, and give the application one reused view: up to 70 ns.
-3. Encode an event's index as a difference from the previous one: about 15 ns.
-4. Where a second core is free, hash a summary on another thread: 190 ns of the execution thread.
+Storing the events raised a plain transfer at a million accounts to 846 ns, against 567 for release 0.3.0 (one run, with the profiler on). Each row adds to the one before, and the two builds ran side by side on the shared machine.
+
+| Step | Now | Release 0.3.0 | Share of the profile, before and after |
+|---|---|---|---|
+| An event's index as a difference, in 3 bytes instead of 11; one allocation for a payload instead of four; copied pages linked into the trie in key order | 650-714 | 587-629 | Events 50 to 35 ns; buffers 30 to 15; paths 59 to 46 |
+| A page cache that grows with the state; no list of slices for a run | 693-695 | 573-607 | Prefetching 92 to 72; slices 33 to 12 |
+| The same code, later | 722-760 | 634-654 | |
+| One reused buffer for reading batches. Not kept: it would cross five layers of the store | 681-742 | 634-654 | |
+| The final code, at a load average of 60 | 759-772 | 621-641 | |
+
+**The goal is still missed:** the ratio of medians is 1.13 to 1.22 at a million accounts, 1.15 at ten million and 1.68 at 10,000. The steps were not timed apart, and none of this
+was repeated on a quiet machine. What remains is the price of a checked, general interface with rollback and events. Hashing a summary on a second thread would take 180 ns from the execution
+thread, but would save no CPU.
+
+The number of summaries matters more. With 4,000 transfers in a block instead of 12,000, one costs 1,300 to 1,368 ns at a million accounts, and 6,349 instead of 3,225 at ten million.
+Spacing summaries by the state's size would recover that, and delay outcomes.

@@ -20,9 +20,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.cli.CommandResult;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
+import org.zinnia.tierlog.protocol.api.GetStatusResponse;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.runtime.jar.ApplicationJar;
 
@@ -106,6 +115,34 @@ class ApplicationLabTest {
     }
   }
 
+  /** Gives one replica a genesis file, and thus a directory of jars, of its own. */
+  private ApplicationDirectory separateJars(int member) throws IOException {
+    ReplicaDirectory replica = LabDirectory.resolveReplica(getLab(), member);
+    Path genesisFile =
+        Files.copy(getLab().resolve("genesis.json"), replica.root().resolve("genesis.json"));
+    Files.writeString(
+        replica.getConfigFile(),
+        Files.readString(replica.getConfigFile()).replace("../../genesis", "genesis"));
+    return ApplicationDirectory.resolveBeside(genesisFile);
+  }
+
+  private boolean hasExecutedCertifiedState(int member) throws IOException {
+    LabDirectory lab = LabDirectory.open(getLab());
+    try (ClientContext context = new ClientContext(lab.getGenesis(), Crypto.createNative(), 1)) {
+      Signer key =
+          ClientKeys.openSigner(
+              KeyFile.Kind.CLIENT.resolveFile(lab.getReplica(0).getKeyDirectory()));
+      GetStatusResponse status =
+          context
+              .newClient(0, key, TIMEOUT.toMillis())
+              .createStatusClient()
+              .fetchReplicaStatus(member, TIMEOUT.toMillis())
+              .join();
+      return status.getExecutedHeight()
+          >= WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).executedHeight();
+    }
+  }
+
   private List<String> readTotals(int replica) {
     return runClient("events", "--json --replica " + replica)
         .parseJson()
@@ -173,6 +210,8 @@ class ApplicationLabTest {
     ApplicationJar second = ApplicationJar.readFile(directory.resolve("none.jar"));
     stopLab();
     Files.delete(jars.findJar(second.getHash()));
+    ApplicationDirectory lateJars = separateJars(2);
+    lateJars.installJar(first);
     startLab("").assertSuccess();
     assertThat(runClient("governance submit", "--timeout-s 20 " + files).err())
         .contains("have not installed the jar with SHA-256 " + second.getHash().toHex());
@@ -180,6 +219,9 @@ class ApplicationLabTest {
     jars.installJar(second);
     submitProposal(files);
     assertThat(submitHex("02", "--wait-outcome")).contains("at index 1, recounted");
+    assertThat(Polling.waitUntil(TIMEOUT, () -> hasLogged(2, "execution has stopped"))).isTrue();
+    lateJars.installJar(second);
+    assertThat(Polling.waitUntil(TIMEOUT, () -> hasExecutedCertifiedState(2))).isTrue();
     Path receipt = directory.resolve("0-0-0.json");
     assertThat(runCommand("verify --lab %s %s", getLab(), receipt).assertSuccess().out())
         .contains("outcome counted");
