@@ -44,10 +44,24 @@ happened in about one simulated run of three, through the model's rare long paus
 - **The first assertion found a bug** in every run with twins: the rollback check raised the stored view before the voter had entered it (bug 521).
 - **Leaders just inside the timer** [shrink the order window](bug-560-delay-shrinks-order-window.md).
 
+## At scale
+
+With the credits, at 48 MB/s, seeds 1 and 2 or seed 1 alone. On the global network half of the lanes needed 0.7 to 1.4 s from the claim to the first proposal:
+a validator had asked a paused peer for the certified batch. A lane's certificates that arrived late in blocks also restarted the silence timer.
+
+| `pause:even`, worst second in ms | 120, global | 120, continental | 300, continental |
+|---|---|---|---|
+| Before | 4,807, 5,711 | 2,147 | 2,319 |
+| Only the leader's messages end a lane's silence, and signers of the timeout certificate are asked | 4,835, 4,871 | | |
+| A pending request to another peer is abandoned too | 4,067, 3,873 | 2,139, 1,874 | |
+
+That misses 1.5 s, and 3 s globally. Continental leaders propose again after 0.6 to 0.7 s, when the interrupted instructions are already a second old. They then start
+again with a quorum that needs the most distant members, at a p99 of 0.9 s, behind the backlog.
+
 ## Epoch changes
 
 A paused first leader is now replaced within one timeout, by the silence rule. An epoch change had a worst second of 0.61 to 0.67 s at 28 simulated
-members, 0.96 s at 120, and 0.91 s in one run of 28 real replicas. Two costs remain:
+members, 0.96 s at 120, 1.18 s at 300, and 0.91 s in one run of 28 real replicas. Two costs remain:
 
 - Unordered batches are discarded and resent. Keeping them needs lanes that span epochs.
 - Committees are known only at the boundary, so their connections open then. The simulator starts with all connections open, and 28 replicas

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.consensus;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
@@ -180,6 +181,23 @@ public final class Engine {
       needed = pending;
     }
     return chain.hasReached(needed) ? null : needed;
+  }
+
+  /**
+   * Lists the peers that hold the proposal from which a view change starts, and were alive when it
+   * began. Outside a view change the list is empty.
+   */
+  public List<Integer> listLiveHolders() {
+    TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
+    if (timeoutVotes == null
+        || timeoutVotes.getNextRound() <= highest.getView().round()
+        || voter.getNewestPending() != null) {
+      return List.of();
+    }
+    return validators.getMembers().stream()
+        .filter(member -> validators.hasSigned(member, highest))
+        .filter(member -> validators.hasSigned(member, timeoutVotes))
+        .toList();
   }
 
   /** Handles any message but a proposal. */
@@ -500,6 +518,10 @@ public final class Engine {
     if (view.round() == pacemaker.getRound()) {
       timer.onProgress(getCommittedHeight());
       pacemaker.onProgress();
+      // Any collector's certificate shows a leader alive, but a lane's also arrive late, in blocks.
+      if (config.usesHubs()) {
+        timer.onLeaderMessage();
+      }
     }
   }
 

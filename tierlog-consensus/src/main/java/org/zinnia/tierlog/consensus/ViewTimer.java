@@ -133,7 +133,6 @@ final class ViewTimer {
   void onProgress(long committedHeight) {
     votes.removeIf(vote -> vote.height() <= committedHeight);
     lastProgressMs = clock.getNowMs();
-    lastMessageMs = lastProgressMs;
     hasLeaderReportedLateness = false;
     isConnectionLost = false;
     if (lastProgressMs - timelySinceMs >= (long) STABLE_TIMEOUT_COUNT * config.baseTimeoutMs()) {

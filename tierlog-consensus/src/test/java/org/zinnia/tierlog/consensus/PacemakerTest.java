@@ -59,6 +59,22 @@ class PacemakerTest {
     assertThat(fixture.validators.verifyCertificate(certificate)).isTrue();
   }
 
+  @Test
+  void theSignersOfBothCertificatesAreLiveHoldersUntilTheNewViewProposes() {
+    fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
+    QuorumCertificate base = fixture.certify(fixture.createProposal(View.FIRST, fixture.genesis));
+    fixture.engine.onVerifiedCertificate(base);
+    assertThat(fixture.engine.listLiveHolders()).isEmpty();
+
+    View view = fixture.findPeerView();
+    int leader = fixture.validators.getLeader(view);
+    fixture.deliver(leader, fixture.createNewView(view, base));
+    assertThat(fixture.engine.listLiveHolders()).hasSameElementsAs(fixture.others);
+
+    fixture.engine.acceptProposal(leader, fixture.createProposal(view, base));
+    assertThat(fixture.engine.listLiveHolders()).isEmpty();
+  }
+
   private void runWithKeepalives(View view, int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       fixture.deliver(

@@ -118,6 +118,11 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   }
 
   @Override
+  public List<Integer> listLiveHolders() {
+    return engine.listLiveHolders();
+  }
+
+  @Override
   public void onConnectionLost(int member) {
     engine.onConnectionLost(member);
     publisher.onConnectionLost(member);

@@ -118,6 +118,13 @@ public final class Fetcher {
             /* maxRetryBudget= */ 0));
   }
 
+  /** Stops waiting for the current answer, unless it is from one of {@code livePeers}. */
+  public void abandonRequestUnlessTo(Collection<Integer> livePeers) {
+    if (!livePeers.contains(source)) {
+      source = NONE;
+    }
+  }
+
   /** Ends a request that has timed out, and returns whether another may be sent. */
   public boolean pollReady() {
     if (source != NONE && answerTimeout.hasExpired()) {

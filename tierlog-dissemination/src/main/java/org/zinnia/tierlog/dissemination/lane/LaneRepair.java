@@ -64,6 +64,7 @@ final class LaneRepair {
   /** Whether fetches have overtaken the relay, so that waiting for it is useless. */
   private boolean isRelayBehind;
 
+  private boolean isViewChangeWaiting;
   private @Nullable BatchRequest request;
   private @Nullable ProposalRef lastFetched;
 
@@ -180,9 +181,10 @@ final class LaneRepair {
   /**
    * Sends a request if one is due.
    *
-   * @param neededForVote what this replica's engine of the lane lacks, if it has one
+   * @param voter this replica's engine of the lane, if it has one
    */
-  void poll(@Nullable ProposalRef neededForVote, boolean isCatchingUp) {
+  void poll(@Nullable LaneVoter voter, boolean isCatchingUp) {
+    ProposalRef neededForVote = voter == null ? null : voter.getMissingProposal();
     offers
         .entrySet()
         .removeIf(
@@ -204,11 +206,21 @@ final class LaneRepair {
       missingSinceMs = clock.getNowMs();
     }
 
+    // A view change waits for this batch, and the failed leader's relays will not deliver it.
+    List<Integer> liveHolders =
+        voter == null || neededForVote == null || isCatchingUp
+            ? List.of()
+            : voter.listLiveHolders();
+    if (!liveHolders.isEmpty() && !isViewChangeWaiting) {
+      fetcher.abandonRequestUnlessTo(liveHolders);
+    }
+    isViewChangeWaiting = !liveHolders.isEmpty();
     if (missing != null
-        && isFetchDue(isCatchingUp)
+        && (isFetchDue(isCatchingUp) || isViewChangeWaiting)
         && fetcher.pollReady()
         && (proof == null || verifyProof(proof))) {
-      sendRequest(orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp);
+      sendRequest(
+          orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp, liveHolders);
     }
   }
 
@@ -250,7 +262,8 @@ final class LaneRepair {
     return isValid;
   }
 
-  private void sendRequest(ProposalRef target, boolean isForVote, boolean isCatchingUp) {
+  private void sendRequest(
+      ProposalRef target, boolean isForVote, boolean isCatchingUp, List<Integer> liveHolders) {
     orphans.onRequested(target);
     answerBytes = 0;
     request =
@@ -262,6 +275,10 @@ final class LaneRepair {
             fetcher.getMaxAnswerBytes(),
             assembler.prepareResumption());
 
+    if (!liveHolders.isEmpty()) {
+      fetcher.sendRequest(liveHolders, lane.getLeader(), request);
+      return;
+    }
     // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
     boolean asksLeader =
         isForVote

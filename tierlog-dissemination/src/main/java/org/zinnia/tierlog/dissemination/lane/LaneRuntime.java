@@ -191,7 +191,7 @@ final class LaneRuntime {
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
-    repair.poll(voter == null ? null : voter.getMissingProposal(), isCatchingUp);
+    repair.poll(voter, isCatchingUp);
   }
 
   private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
