@@ -49,4 +49,9 @@ leaves out whoever did not sign its view: the time goes to detection and to the 
 
 - **One `PeerSelector` for all lanes,** so that a silent peer is found once. All lanes then asked the same peer at once, and exhausted its serving budget together.
 - **Lengthening the repair delay for any duplicate.** Relays that pushed a second late raised it eightfold, and an honest leader of tier 2 was deposed. During a replay it left a
-  replica 26 to 37 blocks behind, waiting for a parent that it had paused itself. Only a push that overtakes an outstanding fetch counts now.
+  replica 26 to 37 blocks behind, waiting for a parent that it had paused itself. Only a push that overtakes an outstanding fetch can now do so.
+  Ignoring later pushes altogether gave 22% duplicates on 7 Mbit/s once credits had landed, so they double the delay once.
+  That gave 19 to 22%, and shorter answers during congestion 21 to 22%. A trace showed the cause: the delay decayed within seconds, and the congestion lasted 30.
+  Halving it after four timeouts instead of two gave 18%, and after eight 15%.
+- **Distrusting a parent that fails twice, for 16 timeouts; no limit on subscriptions; subscriptions among a lane's validators.** None helped against `withhold_data:even`.
+  With 72 members the first two gave 1.4 to 1.8 s, against 1.4 to 1.5 s. With 120, the third gave 9.2 s, against 4.5 s (seed 1).

@@ -12,7 +12,7 @@ public final class RepairDelay {
   private static final int MAX_EXPONENT = 3;
 
   /** The delay halves again after this many lane timeouts. */
-  private static final int DECAY_TIMEOUTS = 2;
+  private static final int DECAY_TIMEOUTS = 8;
 
   private final StepClock clock;
   private final long baseDelayMs;
@@ -31,6 +31,11 @@ public final class RepairDelay {
   public void onDuplicateBatch() {
     long nowMs = clock.getNowMs();
     restoredMs = Math.min(Math.max(restoredMs, nowMs) + decayMs, nowMs + MAX_EXPONENT * decayMs);
+  }
+
+  /** A push after its answer may be a liar's, so it doubles only the base delay. */
+  public void onLatePush() {
+    restoredMs = Math.max(restoredMs, clock.getNowMs() + decayMs);
   }
 
   public boolean isLengthened() {

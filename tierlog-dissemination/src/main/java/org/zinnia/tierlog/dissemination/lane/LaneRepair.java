@@ -120,6 +120,10 @@ final class LaneRepair {
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
+      if (isDuplicate) {
+        delay.onLatePush();
+      }
+
       // A relay parent that is behind the log is not worth waiting for.
       if (batch.height() > chain.getRoot().height()) {
         pushedMs = clock.getNowMs();

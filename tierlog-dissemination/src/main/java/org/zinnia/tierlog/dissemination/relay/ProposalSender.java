@@ -111,8 +111,6 @@ public final class ProposalSender {
     }
   }
 
-  
-
   public void onConnectionLost(int member) {
     if (selector != null && committee.contains(member)) {
       selector.onConnectionLost(member);
