@@ -49,7 +49,7 @@ public final class Fetcher {
   /** The size of a requested answer falls to a quarter this many times at most. */
   private static final int MAX_ANSWER_EXPONENT = 4;
 
-  private static final int PART_OVERHEAD_BYTES = 1024;
+  private static final int PART_OVERHEAD_BYTES = 1024; private static final int LONG_ANSWER_TIMEOUTS = 3;
 
   private final StepClock clock;
 
@@ -78,6 +78,10 @@ public final class Fetcher {
   private int distantPeer = NONE;
 
   private boolean hasContinuation;
+
+/** The peer whose next answer is to a continuation beyond the target, and so is empty. */
+private int emptyAnswerPeer = NONE;
+
 
   /** Whether the last timeout may still turn out to have cut off an answer that was only slow. */
   private boolean isTimeoutUnconfirmed;
@@ -180,7 +184,7 @@ public final class Fetcher {
     nextRequest.restart(timing.requestTimeoutMs());
 
     // After a long answer, the source's egress scheduler delays the next one.
-    answerTimeout.restart((peer == distantPeer ? 3 : 1) * getTimeoutMs());
+    answerTimeout.restart((peer == distantPeer ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs());
   }
 
   /**
@@ -244,23 +248,24 @@ public final class Fetcher {
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
 
-    boolean isLong = isAnswerLong();
+    if (peer == emptyAnswerPeer) { emptyAnswerPeer = NONE; if (!hasProgress) { return; } }
+boolean isLong = isAnswerLong();
     allowances.remove(peer);
     if (peer != source) {
       return;
     }
-    distantPeer = isLong && isUseful ? peer : NONE;
+    
+// A continuation is empty if the long answer before it has reached the target.
+boolean hasHelped = hasProgress || peer == distantPeer; distantPeer = isLong && isUseful ? peer : NONE;
     source = NONE;
     answerExponent = Math.max(answerExponent - 1, 0);
     long elapsedMs = clock.getNowMs() - requestedMs;
     if (isUseful) {
       selector.recordSuccess(peer, elapsedMs);
-      lastHelpfulPeer = hasProgress ? peer : NONE;
+      lastHelpfulPeer = hasHelped ? peer : NONE;
       failureCount = 0;
       timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
-      if (hasContinuation) {
-        awaitAnswer(peer);
-      }
+      if (hasContinuation && isLong) { awaitAnswer(peer); } else if (hasContinuation) { emptyAnswerPeer = peer; }
     } else {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
@@ -272,11 +277,11 @@ public final class Fetcher {
 
   /**
    * Returns whether the answer in progress has brought something new, and is within the request
-   * timeout, or twice that for a long answer.
+   * timeout, or {@link #LONG_ANSWER_TIMEOUTS} of them for a long answer.
    */
   public boolean hasTimelyProgress() {
     return hasProgress
-        && clock.getNowMs() - requestedMs < (isAnswerLong() ? 2 : 1) * getTimeoutMs();
+        && clock.getNowMs() - requestedMs < (isAnswerLong() ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs();
   }
 
   private boolean isAnswerLong() {
