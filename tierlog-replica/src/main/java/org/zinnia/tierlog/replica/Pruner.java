@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.replica;
 
 import java.util.List;
+import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
-import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.execution.CertifiedState;

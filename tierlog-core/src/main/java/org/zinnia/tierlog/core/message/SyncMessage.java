@@ -2,8 +2,6 @@ package org.zinnia.tierlog.core.message;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.port.BasePage;
-import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;

@@ -16,8 +16,6 @@ import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
-import org.zinnia.tierlog.core.port.BasePage;
-import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;

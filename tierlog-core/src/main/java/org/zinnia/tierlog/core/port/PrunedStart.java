@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;

@@ -2,6 +2,8 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.BasePage;
+import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.zinnia.tierlog.core.message.Horizon;
 
 /**
  * A range of consecutive blocks that a store holds: those above {@code baseHeight}, up to and

@@ -49,7 +49,8 @@ public final class Fetcher {
   /** The size of a requested answer falls to a quarter this many times at most. */
   private static final int MAX_ANSWER_EXPONENT = 4;
 
-  private static final int PART_OVERHEAD_BYTES = 1024; private static final int LONG_ANSWER_TIMEOUTS = 3;
+  private static final int PART_OVERHEAD_BYTES = 1024;
+  private static final int LONG_ANSWER_TIMEOUTS = 3;
 
   private final StepClock clock;
 
@@ -79,9 +80,8 @@ public final class Fetcher {
 
   private boolean hasContinuation;
 
-/** The peer whose next answer is to a continuation beyond the target, and so is empty. */
-private int emptyAnswerPeer = NONE;
-
+  /** The peer whose next answer is to a continuation beyond the target, and so is empty. */
+  private int emptyAnswerPeer = NONE;
 
   /** Whether the last timeout may still turn out to have cut off an answer that was only slow. */
   private boolean isTimeoutUnconfirmed;
@@ -248,15 +248,21 @@ private int emptyAnswerPeer = NONE;
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
 
-    if (peer == emptyAnswerPeer) { emptyAnswerPeer = NONE; if (!hasProgress) { return; } }
-boolean isLong = isAnswerLong();
+    if (peer == emptyAnswerPeer) {
+      emptyAnswerPeer = NONE;
+      if (!hasProgress) {
+        return;
+      }
+    }
+    boolean isLong = isAnswerLong();
     allowances.remove(peer);
     if (peer != source) {
       return;
     }
-    
-// A continuation is empty if the long answer before it has reached the target.
-boolean hasHelped = hasProgress || peer == distantPeer; distantPeer = isLong && isUseful ? peer : NONE;
+
+    // A continuation is empty if the long answer before it has reached the target.
+    boolean hasHelped = hasProgress || peer == distantPeer;
+    distantPeer = isLong && isUseful ? peer : NONE;
     source = NONE;
     answerExponent = Math.max(answerExponent - 1, 0);
     long elapsedMs = clock.getNowMs() - requestedMs;
@@ -265,7 +271,11 @@ boolean hasHelped = hasProgress || peer == distantPeer; distantPeer = isLong && 
       lastHelpfulPeer = hasHelped ? peer : NONE;
       failureCount = 0;
       timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
-      if (hasContinuation && isLong) { awaitAnswer(peer); } else if (hasContinuation) { emptyAnswerPeer = peer; }
+      if (hasContinuation && isLong) {
+        awaitAnswer(peer);
+      } else if (hasContinuation) {
+        emptyAnswerPeer = peer;
+      }
     } else {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
@@ -281,7 +291,8 @@ boolean hasHelped = hasProgress || peer == distantPeer; distantPeer = isLong && 
    */
   public boolean hasTimelyProgress() {
     return hasProgress
-        && clock.getNowMs() - requestedMs < (isAnswerLong() ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs();
+        && clock.getNowMs() - requestedMs
+            < (isAnswerLong() ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs();
   }
 
   private boolean isAnswerLong() {

@@ -1,13 +1,12 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
-import org.zinnia.tierlog.core.port.Horizon;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.execution.BaseDownload;
@@ -30,6 +29,7 @@ final class HorizonFetcher {
   private static final int COMPLETION_POLL_MS = 2;
 
   private enum StepResult {
+    PENDING,
     INCOMPLETE,
     FAILED,
     INSTALLED
@@ -44,10 +44,10 @@ final class HorizonFetcher {
   private long minHeight;
   private int remainingSourceCount;
 
-  /** The read thread owns it while {@link #step} is incomplete. */
+  /** The read thread owns it while {@link #step} is pending. */
   private @Nullable BaseDownload download;
 
-  private @Nullable CompletableFuture<StepResult> step;
+  private volatile @Nullable StepResult step;
 
   HorizonFetcher(
       StepClock clock,
@@ -83,13 +83,13 @@ final class HorizonFetcher {
 
   /** Advances the round, and returns true when it has installed a horizon. */
   boolean poll() {
-    if (step != null && step.isDone()) {
-      StepResult result = step.resultNow();
+    StepResult result = step;
+    if (result != null && result != StepResult.PENDING) {
       step = null;
       applyResult(result);
       return result == StepResult.INSTALLED;
     }
-    if (step != null) {
+    if (result != null) {
       clock.schedulePoll(clock.getNowMs() + COMPLETION_POLL_MS);
     } else if (sources.replaceIfOverdue()) {
       endTurn();
@@ -105,7 +105,7 @@ final class HorizonFetcher {
 
   private void applyResult(StepResult result) {
     switch (result) {
-      case INCOMPLETE -> clock.requestPoll();
+      case PENDING, INCOMPLETE -> clock.requestPoll();
       case FAILED -> {
         sources.skipSource();
         endTurn();
@@ -126,9 +126,9 @@ final class HorizonFetcher {
   void onAnswer(int sender, SyncMessage.BaseAnswer answer) {
     if (answer.request().equals(sources.getRequestTo(sender))) {
       sources.acceptPart();
-      CompletableFuture<StepResult> result = new CompletableFuture<>();
-      if (listener.submitRead(() -> result.complete(addAnswer(answer)))) {
-        step = result;
+      step = StepResult.PENDING;
+      if (!listener.submitRead(() -> step = addAnswer(answer))) {
+        step = null;
       }
     }
   }

@@ -1,6 +1,5 @@
-package org.zinnia.tierlog.core.port;
+package org.zinnia.tierlog.core.message;
 
-import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;

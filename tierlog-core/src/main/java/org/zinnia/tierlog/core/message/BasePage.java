@@ -1,4 +1,4 @@
-package org.zinnia.tierlog.core.port;
+package org.zinnia.tierlog.core.message;
 
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
