@@ -1,6 +1,6 @@
 # Bug 56: overload feeds itself
 
-**Found by** the project's own journal ([congestion collapse](congestion-collapse.md), [fault runs](fault-runs.md)). **Fixed in the simulator.**
+**Found by** the project's own journal ([congestion collapse](congestion-collapse.md), [fault runs](fault-runs.md)). **Fixed** by [credits](credits.md), also on real processes. The rules below are gone.
 
 ## Slow links: the loop of fetches
 

@@ -1,6 +1,7 @@
 # Bug 560: leaders just inside the timer shrink the order window
 
 **Found by** `simulate load --fault delay_to_deadlines:even`. It came with the credits, and was never released.
+**Fixed:** the [reserve](credits.md) keeps the load from before the backlog, and lasts longer while the load has not risen.
 
 **How it showed.** With 14 members at 6 MB/s, p99 rose to 11 s and goodput halved. Before the credits, p99 was under 2 s.
 

@@ -1,6 +1,7 @@
 # Bug 63: four unexplained observations
 
 **Found by** the project's own journal and benchmarks. **Partly fixed.** They were examined in the simulator only.
+With [credits](credits.md), no rule holds a leader to a rate. What remains is a leader whose CPU needs over a timeout for the two rounds of votes on a batch of the least size. No window can keep it.
 
 ## 100 members in one committee left 86% unanswered
 

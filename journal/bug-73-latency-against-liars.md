@@ -1,7 +1,7 @@
 # Bug 73: the 5 s and the 2 s are missed against faulty leaders
 
 **Found by** the project's own [fault runs](../docs/fault-results.md). **Partly fixed** by the [view timer](view-timer.md), which halves the time to replace a paused leader or a throttled lane leader.
-Twins and a throttled leader of tier 2 still cost over 2 s. The figures below predate it, and none is from real machines.
+Twins and a throttled leader of tier 2 still cost over 2 s. [Credits and hedging](credits.md) has figures from real processes. The figures below predate it, and none is from real machines.
 
 **How it shows,** as the worst second's p99 of 14 simulated members in 2 lanes:
 

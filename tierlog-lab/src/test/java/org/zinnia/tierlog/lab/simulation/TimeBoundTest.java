@@ -59,9 +59,6 @@ class TimeBoundTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 560: a longer delay without a queue shrinks the order window",
-      withExceptions = AssertionError.class)
   void instructionsAreSavedWithinThreeSecondsWhileLeadersDelayUpToTheirDeadlines() {
     checkWorstSecond("delay_to_deadlines:even", 3000);
   }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -93,6 +94,16 @@ final class CreditSender {
   /** Returns whether a grant that throttles any member is still valid. */
   boolean hasThrottledMember() {
     return clock.getNowMs() < throttlingEndMs;
+  }
+
+  /** Returns the cost of one turn of each stream that {@code member} has in the lane's queue. */
+  long computeTurnCost(int lane, int member) {
+    return streams.getStreams(member).stream()
+        .filter(stream -> stream.getLane() == lane)
+        .map(PendingStream::findUnbatchedBundle)
+        .filter(Objects::nonNull)
+        .mapToLong(Cost::computeBundleCost)
+        .sum();
   }
 
   long countThrottlingLanes(int member) {

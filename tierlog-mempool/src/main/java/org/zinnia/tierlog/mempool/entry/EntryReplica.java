@@ -94,7 +94,7 @@ public final class EntryReplica {
     }
     // A false report only makes a client wait longer before it hedges.
     boolean isOverloaded =
-        sender.hasThrottledMember() || 2 * load.getOrderDelayMs() > timing.orderWindowMs();
+        sender.hasThrottledMember() || load.getOrderDelayMs() > timing.minHedgeDelayMs();
     return isOverloaded ? LogCondition.OVERLOADED : LogCondition.NORMAL;
   }
 

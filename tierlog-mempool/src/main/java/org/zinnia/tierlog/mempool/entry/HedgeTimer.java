@@ -17,6 +17,7 @@ final class HedgeTimer {
   private static final int QUEUEING_FACTOR = 3;
 
   private static final int MAX_QUEUEING_TARGET_DELAYS = 8;
+  private static final int RECOVERY_TARGET_DELAYS = 4;
 
   /** A bundle is first given the time to pass two links of 1 MB/s. */
   private static final int TRANSFER_BYTES_PER_MS = 500;
@@ -63,11 +64,9 @@ final class HedgeTimer {
   /** Returns the lateness of the oldest bundle that was sent and is in no batch. */
   double computeBatchLateness(PendingStream stream) {
     VerifiedBundle bundle = stream.findUnbatchedBundle();
-    // After an outage, every member sends its whole credit at once.
-    if (bundle == null
-        || progress.isInOutage()
-        || progress.getRecoveryMs() < timing.targetDelayMs()
-        || isInTransfer(stream, bundle)) {
+
+    if (bundle == null || progress.isInOutage() || isInTransfer(stream, bundle)) {
+
       return 0;
     }
     Lane lane = lanes.get(stream.getLane());
@@ -77,14 +76,24 @@ final class HedgeTimer {
       elapsedMs = progress.limitToRunningMs(elapsedMs);
     }
 
-    boolean isThrottled = sender.isThrottled(lane, stream.getId().member());
+    boolean isThrottled = isRecovering() || sender.isThrottled(lane, stream.getId().member());
     long usualMs =
         Math.max(
             isThrottled ? selector.getUsualLatencyMs() : load.getOrderDelayMs(),
             timing.minHedgeDelayMs());
-    double queueingMs =
-        lane.getSilenceMs() < 2 * usualMs ? computeQueueingMs(stream, isThrottled) : 0;
-    return elapsedMs / (usualMs + queueingMs + computeTransferMs(stream, bundle));
+    double baseMs = usualMs + computeTransferMs(stream, bundle);
+    if (elapsedMs <= baseMs || lane.getSilenceMs() >= 2 * usualMs) {
+      return elapsedMs / baseMs;
+    }
+    // The bundle waits for its member's earlier ones, but a fair queue gives each stream a turn.
+    long unservedMs =
+        isRecovering() || load.isCongested()
+            ? 0
+            : Math.min(elapsedMs, stream.getUnservedMs(clock.getNowMs()));
+    long turnCost = sender.computeTurnCost(stream.getLane(), stream.getId().member());
+    return Math.max(
+        elapsedMs / (baseMs + computeQueueingMs(stream, stream.getQueuedCost(), isThrottled)),
+        unservedMs / (baseMs + computeQueueingMs(stream, turnCost, isThrottled)));
   }
 
   /** Returns the lateness of the oldest bundle that is in a batch. */
@@ -122,20 +131,26 @@ final class HedgeTimer {
   }
 
   /**
-   * Returns how long the oldest unbatched bundle may wait behind its member's earlier ones. Nothing
-   * proves that a leader has to throttle, so that counts in full only if most lanes agree.
+   * Returns how long the stream's lane may need for {@code cost} of its member. Nothing proves that
+   * a leader has to throttle, so that counts in full only if most lanes agree.
    */
-  private double computeQueueingMs(PendingStream stream, boolean isThrottled) {
+  private double computeQueueingMs(PendingStream stream, long cost, boolean isThrottled) {
     if (!isThrottled) {
-      return Math.min(
-          timing.targetDelayMs(), stream.getQueuedCost() / load.getLaneRate(stream.getLane()));
+      return Math.min(timing.targetDelayMs(), cost / load.getLaneRate(stream.getLane()));
     }
     int member = stream.getId().member();
     boolean isLogFull =
-        load.isCongested() || 2 * sender.countThrottlingLanes(member) > lanes.size();
+        isRecovering()
+            || load.isCongested()
+            || 2 * sender.countThrottlingLanes(member) > lanes.size();
     return Math.min(
         (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * timing.targetDelayMs(),
-        QUEUEING_FACTOR * stream.getQueuedCost() / load.getFairRate(stream.getLane(), member));
+        QUEUEING_FACTOR * cost / load.getFairRate(stream.getLane(), member));
+  }
+
+  /** After an outage every member has a backlog, before any grant can say so. */
+  private boolean isRecovering() {
+    return progress.getRecoveryMs() < (long) RECOVERY_TARGET_DELAYS * timing.targetDelayMs();
   }
 
   /** Returns whether the lane's links may be busy with the chunks of {@code bundle}. */

@@ -16,7 +16,7 @@ final class LogProgress {
   private long committedMs;
   private long stalledAtMs;
   private long outageAtMs;
-  private long outageEndMs;
+  private long outageEndMs = Long.MIN_VALUE / 2;
   private long resumedMs = Long.MIN_VALUE / 2;
 
   LogProgress(StepClock clock) {

@@ -37,6 +37,7 @@ final class PendingStream {
   private int lane;
   private long assignedMs;
 
+  private long lastBatchedMs;
   private long lastOrderedMs;
   private boolean hasChangedLeader;
   private int hedgeCount;
@@ -126,6 +127,11 @@ final class PendingStream {
   /** Returns how long ago {@link #findUnbatchedBundle} was sent. */
   long getUnbatchedMs(long nowMs) {
     return nowMs - unbatched.getFirst().sinceMs();
+  }
+
+  /** Returns for how long {@link #findUnbatchedBundle} has been the stream's next. */
+  long getUnservedMs(long nowMs) {
+    return Math.min(getUnbatchedMs(nowMs), nowMs - lastBatchedMs);
   }
 
   /** Returns the cost of {@link #findUnbatchedBundle}, and of its member's bundles ahead of it. */
@@ -274,6 +280,7 @@ final class PendingStream {
   private void advanceBatched(long sequence, long nowMs) {
     if (sequence > batchedSequence) {
       batchedSequence = sequence;
+      lastBatchedMs = nowMs;
 
       skipBatchedBundles(nowMs);
     }

@@ -129,7 +129,9 @@ final class StreamRouter {
         assignLane(stream, lanes.get(stream.getNextLane()));
       } else if (tryHedge(stream, lane)) {
         hedgeCount++;
-      } else if (!stream.isDraining() && isMoveDue(stream)) {
+      } else if (!stream.isDraining()
+          && lane.getLeader() != outbox.getSelf()
+          && isMoveDue(stream)) {
         selector
             .findBetterLane(
                 stream.getId(),

@@ -100,6 +100,16 @@ final class DeliveryWindow {
     state = State.MEASURING;
   }
 
+  void scaleRate(double factor) {
+    costPerMs *= factor;
+  }
+
+  /** Returns whether the minimum delay takes so much of the horizon that little is left to grow. */
+  boolean isDelayBound() {
+    long minDelayMs = Math.min(previousMinDelayMs, currentMinDelayMs);
+    return minDelayMs != Long.MAX_VALUE && MIN_DELAY_FACTOR * minDelayMs > horizonMs;
+  }
+
   boolean isDraining() {
     return state == State.DRAINING;
   }
@@ -173,10 +183,8 @@ final class DeliveryWindow {
     }
     currentMinDelayMs = Math.min(currentMinDelayMs, delayMs);
     long minDelayMs = Math.min(previousMinDelayMs, currentMinDelayMs);
-    double factor =
-        delayMs <= NO_QUEUE_DELAY_FACTOR * Math.max(minDelayMs, measuredDelayMs)
-            ? GROWTH_DELAY_FACTOR
-            : MIN_DELAY_FACTOR;
+    boolean hasQueue = delayMs > NO_QUEUE_DELAY_FACTOR * Math.max(minDelayMs, measuredDelayMs);
+    double factor = hasQueue ? MIN_DELAY_FACTOR : GROWTH_DELAY_FACTOR;
     double observedMs = Math.min(factor * minDelayMs, maxUnmeasuredHorizonMs);
     horizonMs =
         Math.clamp(

@@ -23,7 +23,7 @@ public final class LoadMeter {
   static final double MIN_COST_PER_MS = 250;
 
   /** Covers the small bundles that one client seals until the first of them is in a batch. */
-  private static final long MIN_CREDIT = 32 << 10;
+  private static final long MIN_CREDIT = 24 << 10;
 
   /** The time constants of the recent and of the usual load, in target delays. */
   private static final int RECENT_TARGET_DELAYS = 2;
@@ -38,7 +38,7 @@ public final class LoadMeter {
   private static final double MIN_BURST_COST = 256 << 10;
 
   /** A replica holds at most this share of full windows, since the rest is in transit. */
-  private static final double CONGESTED_WINDOW_SHARE = 0.85;
+  private static final double CONGESTED_WINDOW_SHARE = 0.7;
 
   private static final double BACKLOG_SAMPLE_WEIGHT = 0.125;
 
@@ -195,14 +195,14 @@ public final class LoadMeter {
 
   /**
    * Returns the cost that {@code member} may have on its way into each of {@code usedLaneCount}
-   * lanes without a grant: its recent load of one order window, and at least half of an equal share
-   * of all lanes' windows.
+   * lanes without a grant: its recent load of one credit window, and at least half of an equal
+   * share of all lanes' windows.
    */
   public long getGuaranteedCredit(int member, int usedLaneCount) {
     double share =
         recentLaneCosts.length
             * Math.max(getRecentShare(member) / usedLaneCount, 0.5 / memberCount);
-    return Math.max(MIN_CREDIT, (long) (share * getMeanLaneRate() * timing.orderWindowMs()));
+    return Math.max(MIN_CREDIT, (long) (share * getMeanLaneRate() * timing.creditWindowMs()));
   }
 
   /** Returns the cost per millisecond that {@code member} can expect of a full lane. */

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.mempool.flow;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -14,7 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  */
 public final class Pacer {
   // A view starts at these multiples of the lane's load, which drain its predecessor's backlog.
-  private static final double INITIAL_VOTE_LOAD_FACTOR = 1.5;
+  private static final double INITIAL_VOTE_LOAD_FACTOR = 1.2;
   private static final double INITIAL_ORDER_LOAD_FACTOR = 2;
 
   // The order rate that is assumed for the first load of a log, and for how long.
@@ -29,8 +31,12 @@ public final class Pacer {
   private static final double ORDER_RESERVE_FACTOR = 3;
 
   // A backlog uses up the reserve in this many target delays, and its absence restores it.
-  private static final int RESERVE_DRAIN_TARGET_DELAYS = 6;
+  private static final int RESERVE_DRAIN_TARGET_DELAYS = 4;
   private static final int RESERVE_REFILL_TARGET_DELAYS = 12;
+
+  // Unless the load has risen by this factor, a fault is the likelier cause, and it lasts longer.
+  private static final double RISEN_LOAD_FACTOR = 1.25;
+  private static final int FAULT_DRAIN_TARGET_DELAYS = 18;
 
   /** A leader proposes at up to this multiple of its known rate, which finds spare capacity. */
   private static final double PACING_GAIN = 1.5;
@@ -40,6 +46,10 @@ public final class Pacer {
 
   /** The order rate rises only once in an order delay, so pace and credit run ahead of it. */
   private static final double ORDER_GROWTH_FACTOR = 2.0;
+
+  // A commit that takes this share of the lane timeout lowers the vote rate by this factor.
+  private static final double LATE_COMMIT_TIMEOUT_SHARE = 0.85;
+  private static final double LATE_COMMIT_RATE_FACTOR = 0.8;
 
   /** Each batch costs a round of messages, so a leader waits for this part of its vote window. */
   private static final int MIN_ROOM_DIVISOR = 4;
@@ -51,13 +61,14 @@ public final class Pacer {
   private final long maxOrderWindow;
   private final DeliveryWindow votes;
   private final DeliveryWindow order;
-  private double reserveShare = 1;
+  private final NavigableMap<Long, Long> proposalTimesMs = new TreeMap<>();
+  private double reserveShare = INITIAL_VOTE_LOAD_FACTOR / VOTE_RESERVE_FACTOR;
   private double loadBeforeBacklog;
   private boolean isBacklogged;
   private boolean isLogEmpty;
   private long firstProposalMs = Long.MAX_VALUE;
-  private long lastProposalMs;
-  private long backlogUpdatedMs;
+
+  private long backlogUpdatedMs = Long.MAX_VALUE;
   private long throttlingEndMs = Long.MIN_VALUE;
 
   public Pacer(LoadMeter load, int lane, int committeeSize, Parameters parameters) {
@@ -88,21 +99,26 @@ public final class Pacer {
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    double reserveRate = reserveShare * Math.min(loadBeforeBacklog, load.getPeakLaneLoad(lane));
+    double reserveRate = reserveShare * loadBeforeBacklog;
     long voteWindow = Math.max(minVoteWindow, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
-    double minOrderRate = Math.max(ORDER_RESERVE_FACTOR * reserveRate, getAssumedOrderRate());
+    // The order window keeps its whole reserve at first, or it could not clear a fault's backlog.
+    double orderReserveRate = Math.min(2 * reserveRate, loadBeforeBacklog);
+    double minOrderRate = Math.max(ORDER_RESERVE_FACTOR * orderReserveRate, getAssumedOrderRate());
     long orderWindow =
         Math.min(
             maxOrderWindow,
             Math.max(MIN_ORDER_VOTE_WINDOWS * minVoteWindow, order.getWindow(minOrderRate)));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
-    if (voteRoom < voteWindow / MIN_ROOM_DIVISOR || votes.isDraining() || order.isDraining()) {
+    if ((!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
+        || votes.isDraining()
+        || order.isDraining()) {
       return 0;
     }
+    // A leader that is short of CPU asks less often than once in an interval.
     double pacedMs =
         Math.clamp(
-            (double) (nowMs - lastProposalMs),
+            (double) Math.max(0, nowMs - backlogUpdatedMs),
             timing.laneIntervalMs(),
             MAX_BATCH_INTERVALS * timing.laneIntervalMs());
     long pacedCost =
@@ -111,9 +127,9 @@ public final class Pacer {
     return Math.min(Math.max(minVoteWindow, pacedCost), room);
   }
 
-  /** Returns the credit that the leader may grant in all: what it delivers in an order window. */
+  /** Returns the credit that the leader may grant in all: what it delivers in a credit window. */
   public long getCreditPool() {
-    return Math.min(maxOrderWindow, (long) (getCostPerMs() * timing.orderWindowMs()));
+    return Math.min(maxOrderWindow, (long) (getCostPerMs() * timing.creditWindowMs()));
   }
 
   /** Returns whether the leader has had a backlog within the last target delay. */
@@ -123,11 +139,13 @@ public final class Pacer {
 
   /** Reports whether the last batch limit has left bundles in the queue. */
   public void setBacklogged(boolean hasBacklog, long nowMs) {
-    double targetDelays = (double) (nowMs - backlogUpdatedMs) / timing.targetDelayMs();
+    double targetDelays = (double) Math.max(0, nowMs - backlogUpdatedMs) / timing.targetDelayMs();
+    boolean hasLoadRisen = load.getLaneLoad(lane) > RISEN_LOAD_FACTOR * loadBeforeBacklog;
+    int drainTargetDelays = hasLoadRisen ? RESERVE_DRAIN_TARGET_DELAYS : FAULT_DRAIN_TARGET_DELAYS;
     double change =
-        targetDelays / (isBacklogged ? -RESERVE_DRAIN_TARGET_DELAYS : RESERVE_REFILL_TARGET_DELAYS);
+        targetDelays / (isBacklogged ? -drainTargetDelays : RESERVE_REFILL_TARGET_DELAYS);
     reserveShare = Math.clamp(reserveShare + change, 0, 1);
-    loadBeforeBacklog = reserveShare < 1 ? loadBeforeBacklog : load.getLaneLoad(lane);
+    loadBeforeBacklog = reserveShare < 1 ? loadBeforeBacklog : load.getPeakLaneLoad(lane);
     isBacklogged = hasBacklog;
     throttlingEndMs = hasBacklog ? nowMs + timing.targetDelayMs() : throttlingEndMs;
     backlogUpdatedMs = nowMs;
@@ -137,7 +155,8 @@ public final class Pacer {
   public void onProposed(long height, long cost, int chunkedBytes, long nowMs) {
     votes.onSent(height, cost - chunkedBytes, nowMs);
     order.onSent(height, cost, nowMs);
-    lastProposalMs = nowMs;
+
+    proposalTimesMs.put(height, nowMs);
     firstProposalMs = Math.min(firstProposalMs, nowMs);
     isLogEmpty &= nowMs - firstProposalMs < (long) EMPTY_LOG_TARGET_DELAYS * timing.targetDelayMs();
   }
@@ -145,6 +164,17 @@ public final class Pacer {
   public void onCertified(long height, long nowMs) {
     double minRate = load.getMeanLaneRate() / 2;
     votes.onDelivered(height, minRate, isThrottling(nowMs), nowMs);
+  }
+
+  /** Validators time a batch until its commit, so a slow second round lowers the vote rate too. */
+  public void onCommitted(long height, long nowMs) {
+    Long proposedMs = proposalTimesMs.get(height);
+    proposalTimesMs.headMap(height, true).clear();
+    if (proposedMs != null
+        && nowMs - proposedMs > LATE_COMMIT_TIMEOUT_SHARE * timing.laneTimeoutMs()) {
+      proposalTimesMs.clear();
+      votes.scaleRate(LATE_COMMIT_RATE_FACTOR);
+    }
   }
 
   /** No lane is held below the mean, or those with short delays would displace the others. */

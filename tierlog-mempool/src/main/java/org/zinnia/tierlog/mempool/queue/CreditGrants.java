@@ -47,7 +47,24 @@ final class CreditGrants {
   /** Returns the highest credit under which the member's bundles may be arriving. */
   long getCredit(int member) {
     Request request = requestsByMember.get(member);
-    return Math.max(load.getGuaranteedCredit(member, 1), request == null ? 0 : request.peakCost);
+    return Math.max(
+        load.getGuaranteedCredit(member, 1),
+        request == null || clock.getNowMs() - request.grantedMs > 2L * lifetimeMs
+            ? 0
+            : request.peakCost);
+  }
+
+  /** Tells the throttled members that the backlog has ended, so that they hedge promptly again. */
+  void endThrottling() {
+    requestsByMember.forEach(
+        (member, request) -> {
+          if (request.isThrottled) {
+            request.isThrottled = false;
+            outbox.send(
+                request.entryReplica,
+                new PeerMessage.CreditGrant(engine, member, request.grantedCost, false));
+          }
+        });
   }
 
   void clear() {
@@ -57,15 +74,19 @@ final class CreditGrants {
   /** Grants {@code member} its weighted part of {@code poolCost}, as far as that is not granted. */
   void onRequest(int entryReplica, int member, long poolCost, boolean isThrottled) {
     long nowMs = clock.getNowMs();
-    requestsByMember.values().removeIf(other -> nowMs - other.requestedMs > lifetimeMs / 2);
+
     Request request = requestsByMember.computeIfAbsent(member, _ -> new Request());
     request.requestedMs = nowMs;
 
     double totalWeight = 0;
     long freeCost = poolCost + request.grantedCost;
     for (Map.Entry<Integer, Request> other : requestsByMember.entrySet()) {
-      totalWeight += load.getCreditWeight(other.getKey());
-      freeCost -= other.getValue().grantedCost;
+      if (nowMs - other.getValue().requestedMs <= lifetimeMs / 2) {
+        totalWeight += load.getCreditWeight(other.getKey());
+        freeCost -= other.getValue().grantedCost;
+      } else {
+        other.getValue().grantedCost = 0;
+      }
     }
     double weightedCost = poolCost * load.getCreditWeight(member);
     long cost =

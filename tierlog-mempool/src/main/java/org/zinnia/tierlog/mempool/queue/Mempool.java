@@ -48,6 +48,7 @@ public final class Mempool {
   private @Nullable View view;
   private int leader = -1;
   private boolean hasReadBranch;
+  private boolean isThrottling;
 
   public Mempool(
       StepClock clock,
@@ -114,6 +115,11 @@ public final class Mempool {
             ? BatchBody.concatenate(queue.takeBundles(maxCost, lane.getChain().getPath(0, parent)))
             : null;
     pacer.setBacklogged(queue.hasReadyBundle(), clock.getNowMs());
+    boolean wasThrottling = isThrottling;
+    isThrottling = pacer.isThrottling(clock.getNowMs());
+    if (wasThrottling && !isThrottling) {
+      grants.endThrottling();
+    }
     return body;
   }
 
@@ -139,6 +145,7 @@ public final class Mempool {
   /** Reports each batch that the lane commits, in the order of their heights. */
   public void onCommitted(HeldBatch batch) {
     inclusionDeadline.onCommitted(batch);
+    pacer.onCommitted(batch.getRef().height(), clock.getNowMs());
   }
 
   /** Returns whether the leader has missed the inclusion deadline of a bundle. */
@@ -158,10 +165,7 @@ public final class Mempool {
         && (route == Route.CREDIT_REQUEST || route == Route.MEMBER)) {
       // A validator does not name the entry replica, which is usually the member's own.
       grants.onRequest(
-          route == Route.MEMBER ? member : sender,
-          member,
-          pacer.getCreditPool(),
-          pacer.isThrottling(clock.getNowMs()));
+          route == Route.MEMBER ? member : sender, member, pacer.getCreditPool(), isThrottling);
     }
   }
 

@@ -61,7 +61,12 @@ public record Timing(
 
   /** Returns the time from a batch's proposal to its order when the order window is full. */
   public int orderWindowMs() {
-    return 2 * roundTripMs + targetDelayMs / 2;
+    return targetDelayMs;
+  }
+
+  /** Returns the time from a bundle's sending to its batch when its member's credit is in use. */
+  public int creditWindowMs() {
+    return orderWindowMs() * 3 / 4;
   }
 
   /** Returns the least time for which an entry replica waits for a batch with its bundle. */
