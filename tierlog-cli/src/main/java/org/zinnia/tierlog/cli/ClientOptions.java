@@ -37,4 +37,8 @@ final class ClientOptions extends MemberOptions {
   Path resolveKeyFile() {
     return cluster.resolveKeyFile(keyFile, member, KeyFile.Kind.CLIENT);
   }
+
+  void checkMayWrite() {
+    Checks.checkArgument(!NodeIds.isObserver(member), "the key of observer %d can only read", member);
+  }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.guide;
 
+import org.zinnia.tierlog.lab.cluster.ProcessId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -123,6 +124,29 @@ final class Bank implements AutoCloseable {
         .endsWith("stopped");
   }
 
+
+  /** Runs a command that is not in the guide, and returns its output. */
+  String runCommand(String command, int expectedExitCode) throws IOException {
+    Process shell = createShell(command).start();
+    String output = CommandInterceptor.readOutput(shell, directory);
+    assertThat(shell.onExit().join().exitValue()).as(output).isEqualTo(expectedExitCode);
+    return output;
+  }
+
+  /** Starts a command that is not in the guide. The caller ends it. */
+  Process startCommand(String command, String logName) throws IOException {
+    return createShell("exec " + command).redirectOutput(resolveFile(logName).toFile()).start();
+  }
+
+  int waitForExit() throws IOException, InterruptedException {
+    waitUntil(() -> !replica.isAlive());
+    return replica.exitValue();
+  }
+
+  void sendSignal(ProcessId.Signal signal) throws IOException {
+    ProcessId.findProcess(replica.pid()).orElseThrow().sendSignal(signal);
+  }
+
   void waitForEvent(String event) throws IOException, InterruptedException {
     waitUntil(
         () -> Files.readString(resolveFile("replica.log")).contains("\"event\":\"" + event + '"'));
@@ -156,7 +180,9 @@ final class Bank implements AutoCloseable {
     List<String> secrets = new ArrayList<>();
     for (KeyFile.Kind kind : KeyFile.Kind.values()) {
       Path keyDirectory = resolveFile(kind == KeyFile.Kind.GOVERNANCE ? "offline" : "keys");
-      secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
+      if (Files.isDirectory(keyDirectory)) {
+secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
+}
     }
     return secrets;
   }

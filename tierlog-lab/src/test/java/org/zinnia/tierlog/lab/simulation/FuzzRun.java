@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import java.util.stream.IntStream;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -45,8 +47,7 @@ final class FuzzRun {
     EMPTY_DISK,
     NEW_MEMBERS,
     DAMAGED_LOGS,
-    RECOVERY_PLAN
-  }
+    RECOVERY_PLAN, OBSERVERS }
 
   private record Shape(int memberCount, int committeeCount, int liarCount) {}
 
@@ -96,7 +97,10 @@ final class FuzzRun {
       boolean isHonest = !liars.contains(member);
       ServerHooks hooks =
           isHonest ? new DenylistReset(() -> resetsDenylists) : fuzzer.createHooks(member);
-      spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, isHonest));
+      spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, isHonest)); }
+    if (getEvent() == Event.OBSERVERS) {
+      int honestMember = IntStream.range(0, spec.memberCount()).filter(member -> !liars.contains(member)).max().orElseThrow();
+      spec = spec.withObservers(List.of(NodeIds.listObserverIds(liars.getFirst()).getFirst(), NodeIds.getStandbyId(honestMember)));
     }
   }
 
@@ -128,7 +132,8 @@ final class FuzzRun {
     runStep();
     runStep();
     switch (getEvent()) {
-      case RESTARTS -> restartReplicas();
+      case OBSERVERS -> promoteStandby();
+case RESTARTS -> restartReplicas();
       case EMPTY_DISK -> emptyDisk();
       case NEW_MEMBERS -> addMembers();
       case DAMAGED_LOGS -> damageLogs();
@@ -150,6 +155,22 @@ final class FuzzRun {
     leader.startProcess();
     runStep();
     restartAll(Machine::cutPower);
+  }
+
+  /** A liar feeds its own observer, and receives the standby's record. */
+  private void promoteStandby() {
+    SimulatedObservers observers = new SimulatedObservers(cluster);
+    resetsDenylists = false;
+    observers.admitObservers();
+    resetsDenylists = true;
+    runStep();
+
+    Machine standby = cluster.getMachines().getLast();
+    waitUntil("the standby votes", () -> {
+      standby.requestPromotion();
+      return standby.getStatus().isActive();
+    });
+    runStep();
   }
 
   private void emptyDisk() {
