@@ -542,7 +542,7 @@ public final class TierlogClient implements AutoCloseable {
    */
   public CompletableFuture<ReadBaseSnapshotResponse> fetchReplicaBase(
       int replica, ReadBaseSnapshotRequest request, long timeoutMs) {
-    checkMember("replica", replica);
+    checkReplica(replica);
     return runOnLoop(
         () ->
             cluster

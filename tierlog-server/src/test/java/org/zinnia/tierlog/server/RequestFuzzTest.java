@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.server;
 
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
@@ -152,7 +155,9 @@ class RequestFuzzTest {
         new Nonce(1, 2),
         "SubmitGovernanceRequest.record",
         new GovernanceRecord(proposal, signature),
-        "RecoverRequest.certificate",
+        "SubmitMemberRecordRequest.record",
+new MemberRecord(RequestGenerator.MEMBER, 0, new ObserverChange(2001, null), 0, Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
+"RecoverRequest.certificate",
         new RecoveryCertificate(
             new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
             signature));

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import org.zinnia.tierlog.protocol.Limits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,11 +228,12 @@ class ObserverTest {
     voters.forEach(Machine::restoreDataDirectory);
     voters.forEach(Machine::startProcess);
 
-    assertThatThrownBy(
-            () -> {
-              new SimulatedOperators(cluster).recoverTopLayer();
-              cluster.getScheduler().runFor(5000);
-            })
+    cluster.getScheduler().runFor(5000);
+SimulatedOperators operators = new SimulatedOperators(cluster);
+
+operators.submitPlan(operators.signPlan(voters, Limits.MAX_COUNTER));
+
+assertThatThrownBy(() -> cluster.getScheduler().runFor(3 * TIMEOUT_MS))
         .isInstanceOf(DiscardedLogException.class);
   }
 
