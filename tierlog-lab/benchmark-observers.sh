@@ -42,24 +42,27 @@ measure_latency() {
 }
 
 measure_promotions() {
-  local member=0 action start_ms bench_pid fault_pid
+  local member=0 action start_ms bench_pid
   start_lab --members 4 --standbys 3
-  run_client bench --lab "$LAB" --rate "$RATE" --duration-s 60 --readers 2 \
-    --history "$LAB/history.jsonl" --json >"$LAB/result.json" &
+  jq -n '["crash", "pause", "isolate"] | to_entries | map(
+    {at_s: (10 + 15 * .key), action: .value, selector: "members:\(.key)", duration_s: 10})' \
+    >"$LAB/faults.json"
+  run_client bench --lab "$LAB" --rate "$RATE" --duration-s 60 --readers 2 --json \
+    --faults "$LAB/faults.json" --history "$LAB/history.jsonl" \
+    >"$LAB/result.json" 2>"$LAB/bench.log" &
   bench_pid=$!
-  sleep 15
 
   for action in crash pause isolate; do
-    run_client lab fault --dir "$LAB" "$action" "members:$member" --duration-s 8 >&2 &
-    fault_pid=$!
-    sleep 3
+    until grep -qs "$action starts" "$LAB/bench.log"; do
+      kill -0 "$bench_pid"
+      sleep 0.1
+    done
+    sleep 2
     start_ms=$(date +%s%3N)
     run_client observer promote secondary --lab "$LAB" --member "$member" --bootstrap \
       "$(jq -r .member.client_address "$LAB/replicas/$((1000 + member))/keys/member.json")" >&2
     echo "$action: the command returned after $(($(date +%s%3N) - start_ms)) ms," \
       "and the site voted after $(($(read_switch_time_ms "$member") - start_ms)) ms"
-    wait "$fault_pid"
-    sleep 3
     member=$((member + 1))
   done
 

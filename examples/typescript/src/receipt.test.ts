@@ -38,6 +38,12 @@ test("accepts receipts from before and after the promotion of a learner", () => 
   }
 });
 
+test("accepts a receipt from after site switches and the addition of an observer", () => {
+  const labGenesis = readTestData("site-switch/genesis.json") as Genesis;
+  const saved = readReceipt(resolveTestData("site-switch/receipt.json"));
+  assert.equal(verifyReceipt(labGenesis, saved).index, saved.index);
+});
+
 test("accepts a receipt of release 0.1.0", () => {
   const released = readReceipt(resolveTestData("released/receipt.json"));
   const releasedGenesis = readTestData("released/genesis.json") as Genesis;

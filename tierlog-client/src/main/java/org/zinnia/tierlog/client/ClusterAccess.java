@@ -266,6 +266,12 @@ final class ClusterAccess {
     return fetchBoundaries(replica, new BoundaryDownload(getEpochs()), () -> false);
   }
 
+  /** Does the same, but stops once a boundary has given the site another node id. */
+  CompletableFuture<Void> fetchBoundariesFromSite(int siteId) {
+    int replica = getConfiguration().getNodeId(siteId);
+    return fetchBoundaries(replica, new BoundaryDownload(getEpochs()), () -> getConfiguration().getNodeId(siteId) != replica);
+  }
+
   private CompletableFuture<Void> fetchBoundaries(
       int replica, BoundaryDownload download, BooleanSupplier isDone) {
     return connections

@@ -104,7 +104,7 @@ public final class ObserverAdmin {
 
   private boolean advancePromotion(int siteId) {
     client
-        .runOnLoop(() -> cluster.fetchBoundaries(cluster.getConfiguration().getNodeId(siteId)))
+        .runOnLoop(() -> cluster.fetchBoundariesFromSite(siteId))
         .join();
     Epoch epoch = getEpoch();
     int nodeId = epoch.getConfiguration().getNodeId(siteId);

@@ -107,7 +107,7 @@ class ObserverGuideTest {
 
   private void switchSitesTwice(Bank primary) throws IOException, InterruptedException {
     gateway = primary.startCommand(
-        "tierlog gateway --genesis genesis.json --member 0 --key keys/client.key --data gateway --http $HOST:7480 --grpc $HOST:7481", "gateway.log");
+        "env TIERLOG_JAVA_OPTIONS= tierlog gateway --genesis genesis.json --member 0 --key keys/client.key --data gateway --http $HOST:7480 --grpc $HOST:7481", "gateway.log");
     Bank secondary = createObserverKeys(primary);
     primary.runBlock("Register the secondary site");
     adoptProposal();

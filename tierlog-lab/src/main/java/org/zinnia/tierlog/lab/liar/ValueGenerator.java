@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.lab.liar;
 
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -156,6 +158,10 @@ final class ValueGenerator {
   }
 
   private List<Object> drawList(AnnotatedType elementType) {
+    if (elementType.getType().equals(ObserverChange.class)) {
+      // A proposal rejects an empty list of these, and a repeated one.
+      return List.of(drawValue(ObserverChange.class));
+    }
     int count = random.nextInt(3) == 0 ? context.getEpoch().getLaneCount() : chooseOne(COUNTS);
     if (count == 0) {
       return List.of();
@@ -204,7 +210,9 @@ final class ValueGenerator {
       BitSet bits = new BitSet();
       bits.set(0, chooseOne(COUNTS));
       return bits;
-    } else if (type == Bundle.class) {
+    } else if (type == ObserverChange.class) {
+return new ObserverChange(random.nextInt(Limits.MAX_MEMBERS, NodeIds.MAX_ID + 1), null);
+} else if (type == Bundle.class) {
       return signer.createBundle(maxBytes);
     } else if (composite == null) {
       throw new IllegalArgumentException("no " + type.getName() + " has occurred in a message");

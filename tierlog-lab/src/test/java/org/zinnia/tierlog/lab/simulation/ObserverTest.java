@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import org.zinnia.tierlog.protocol.Limits;
+import java.util.stream.IntStream;
+import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -187,8 +189,30 @@ class ObserverTest {
     promoteSite(SECONDARY);
   }
 
+  /** Its source is 80 ms away, and one answer of 4 MiB for each round trip would hardly suffice. */
   @Test
-  void aRevokedObserverGetsNoLaterBlock() {
+  void aDistantObserverKeepsUpWithTheTargetLoad() {
+    spec = ClusterSpec.create(8, 2, LoadScenario.CONTINENTAL).withObservers(List.of(OBSERVER));
+    cluster = new Cluster(spec.withSyncOptions(spec.syncOptions().withSources(List.of(7))), 1);
+    cluster.limitProcessors(() -> 400);
+    cluster.getMachines().forEach(Machine::startProcess);
+    new SimulatedObservers(cluster).admitObservers();
+    cluster.getScheduler().runFor(4000);
+    List<LoadClient> clients = IntStream.range(0, 8).mapToObj(member -> cluster.addLoadClient(member, (_, _, _) -> {})).toList();
+
+    // Three instructions in each millisecond are 48 MB/s.
+    for (int index = 0; index < 3 * 8000; index++) {
+      clients.get(index % clients.size()).createInstruction();
+      cluster.getScheduler().runFor(index % 3 == 0 ? 1 : 0);
+    }
+
+    ReplicaStatus status = cluster.getSite(OBSERVER).getStatus();
+    assertThat(status.checkpoint().logSize()).isGreaterThan(3 * 6500);
+    assertThat(getLagBlockCount(OBSERVER)).isLessThan(8);
+    assertThat(status.feed().source()).isEqualTo(7);
+  }
+
+  @Test void aRevokedObserverGetsNoLaterBlock() {
     startCluster();
     cluster.getSite(1).submitObserverChange(PRIMARY, new ObserverChange(OBSERVER, null));
     waitUntil(() -> !cluster.getLatestEpoch().getConfiguration().hasNode(OBSERVER));
