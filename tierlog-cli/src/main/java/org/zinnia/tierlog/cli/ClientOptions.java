@@ -39,6 +39,7 @@ final class ClientOptions extends MemberOptions {
   }
 
   void checkMayWrite() {
-    Checks.checkArgument(!NodeIds.isObserver(member), "the key of observer %d can only read", member);
+    Checks.checkArgument(
+        !NodeIds.isObserver(member), "the key of observer %d can only read", member);
   }
 }

@@ -143,7 +143,7 @@ final class GatewayCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-client.checkMayWrite();
+    client.checkMayWrite();
     GatewaySettings settings = createSettings();
     Logging.startServerLog(logFormat, client.member);
     BlockingLog auditLog =

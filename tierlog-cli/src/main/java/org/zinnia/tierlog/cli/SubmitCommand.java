@@ -128,7 +128,7 @@ final class SubmitCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
-clientOptions.checkMayWrite();
+    clientOptions.checkMayWrite();
     Checks.checkArgument(
         stream == null || retryToken == null,
         "--retry names the stream, so --stream is not allowed");

@@ -269,7 +269,10 @@ final class ClusterAccess {
   /** Does the same, but stops once a boundary has given the site another node id. */
   CompletableFuture<Void> fetchBoundariesFromSite(int siteId) {
     int replica = getConfiguration().getNodeId(siteId);
-    return fetchBoundaries(replica, new BoundaryDownload(getEpochs()), () -> getConfiguration().getNodeId(siteId) != replica);
+    return fetchBoundaries(
+        replica,
+        new BoundaryDownload(getEpochs()),
+        () -> getConfiguration().getNodeId(siteId) != replica);
   }
 
   private CompletableFuture<Void> fetchBoundaries(

@@ -103,9 +103,7 @@ public final class ObserverAdmin {
   }
 
   private boolean advancePromotion(int siteId) {
-    client
-        .runOnLoop(() -> cluster.fetchBoundariesFromSite(siteId))
-        .join();
+    client.runOnLoop(() -> cluster.fetchBoundariesFromSite(siteId)).join();
     Epoch epoch = getEpoch();
     int nodeId = epoch.getConfiguration().getNodeId(siteId);
     if (nodeId == member) {

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.guide;
 
-import org.zinnia.tierlog.lab.cluster.ProcessId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.lab.cluster.ProcessId;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -124,7 +124,6 @@ final class Bank implements AutoCloseable {
         .endsWith("stopped");
   }
 
-
   /** Runs a command that is not in the guide, and returns its output. */
   String runCommand(String command, int expectedExitCode) throws IOException {
     Process shell = createShell(command).start();
@@ -181,8 +180,8 @@ final class Bank implements AutoCloseable {
     for (KeyFile.Kind kind : KeyFile.Kind.values()) {
       Path keyDirectory = resolveFile(kind == KeyFile.Kind.GOVERNANCE ? "offline" : "keys");
       if (Files.isDirectory(keyDirectory)) {
-secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
-}
+        secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
+      }
     }
     return secrets;
   }

@@ -209,7 +209,8 @@ final class HistorySync {
         feed.serveBlocks(sender, request);
         yield true;
       }
-      case SyncMessage.BatchesRequest request -> feed.serveBatches(sender, request);
+      case SyncMessage.BatchesRequest request ->
+          feed.serveBatches(sender, request, runtime.isVoter() && runtime.isLeading());
       case SyncMessage.FollowResponse response
           when !runtime.isVoter() && store.getSalvage().getTipLag() == 0 -> {
         follower.onBlocks(sender, response.blocks(), runtime.getEpoch(), runtime.getTopLayer());

@@ -595,8 +595,7 @@ public final class Replica {
       return topLayer.getEngine().isActive() ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING;
     }
     boolean isFollowing =
-        sync.getFollower().isNearTip()
-            && !topLayer.isCatchingUp()
+        (isNearTip() || sync.getFollower().wasRecentlyNearTip())
             && getEpoch().getNumber() == epochs.getLatestEpoch().getNumber()
             && getEpoch().getConfiguration().hasNode(outbox.getSelf());
     return isFollowing ? ReplicaLifecycle.LEARNER : ReplicaLifecycle.SYNCING;
@@ -609,8 +608,13 @@ public final class Replica {
         && health.isHealthy();
   }
 
+  private boolean isNearTip() {
+    return sync.getFollower().isNearTip() && !runtime.getTopLayer().isCatchingUp();
+  }
+
   private boolean isReadyForPromotion() {
-    return getLifecycle() == ReplicaLifecycle.LEARNER
+    return isNearTip()
+        && getLifecycle() == ReplicaLifecycle.LEARNER
         && health.isReadyToVote(runtime.getTopLayer().getCheckpoint());
   }
 

@@ -1,8 +1,5 @@
 package org.zinnia.tierlog.server;
 
-import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
-import org.zinnia.tierlog.protocol.cluster.MemberRecord;
-import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
@@ -39,10 +36,13 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
@@ -156,8 +156,13 @@ class RequestFuzzTest {
         "SubmitGovernanceRequest.record",
         new GovernanceRecord(proposal, signature),
         "SubmitMemberRecordRequest.record",
-new MemberRecord(RequestGenerator.MEMBER, 0, new ObserverChange(2001, null), 0, Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
-"RecoverRequest.certificate",
+        new MemberRecord(
+            RequestGenerator.MEMBER,
+            0,
+            new ObserverChange(2001, null),
+            0,
+            Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
+        "RecoverRequest.certificate",
         new RecoveryCertificate(
             new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
             signature));

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.lab.liar;
 
-import org.zinnia.tierlog.protocol.cluster.NodeIds;
-import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -19,6 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Payload;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
@@ -211,8 +211,8 @@ final class ValueGenerator {
       bits.set(0, chooseOne(COUNTS));
       return bits;
     } else if (type == ObserverChange.class) {
-return new ObserverChange(random.nextInt(Limits.MAX_MEMBERS, NodeIds.MAX_ID + 1), null);
-} else if (type == Bundle.class) {
+      return new ObserverChange(random.nextInt(Limits.MAX_MEMBERS, NodeIds.MAX_ID + 1), null);
+    } else if (type == Bundle.class) {
       return signer.createBundle(maxBytes);
     } else if (composite == null) {
       throw new IllegalArgumentException("no " + type.getName() + " has occurred in a message");

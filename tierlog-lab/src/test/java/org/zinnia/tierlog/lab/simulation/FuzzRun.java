@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.lab.simulation;
 
-import java.util.stream.IntStream;
-import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.lab.liar.DenylistReset;
 import org.zinnia.tierlog.lab.liar.MessageFuzzer;
@@ -26,6 +25,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -47,7 +47,9 @@ final class FuzzRun {
     EMPTY_DISK,
     NEW_MEMBERS,
     DAMAGED_LOGS,
-    RECOVERY_PLAN, OBSERVERS }
+    RECOVERY_PLAN,
+    OBSERVERS
+  }
 
   private record Shape(int memberCount, int committeeCount, int liarCount) {}
 
@@ -97,10 +99,19 @@ final class FuzzRun {
       boolean isHonest = !liars.contains(member);
       ServerHooks hooks =
           isHonest ? new DenylistReset(() -> resetsDenylists) : fuzzer.createHooks(member);
-      spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, isHonest)); }
+      spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, isHonest));
+    }
     if (getEvent() == Event.OBSERVERS) {
-      int honestMember = IntStream.range(0, spec.memberCount()).filter(member -> !liars.contains(member)).max().orElseThrow();
-      spec = spec.withObservers(List.of(NodeIds.listObserverIds(liars.getFirst()).getFirst(), NodeIds.getStandbyId(honestMember)));
+      int honestMember =
+          IntStream.range(0, spec.memberCount())
+              .filter(member -> !liars.contains(member))
+              .max()
+              .orElseThrow();
+      spec =
+          spec.withObservers(
+              List.of(
+                  NodeIds.listObserverIds(liars.getFirst()).getFirst(),
+                  NodeIds.getStandbyId(honestMember)));
     }
   }
 
@@ -133,7 +144,7 @@ final class FuzzRun {
     runStep();
     switch (getEvent()) {
       case OBSERVERS -> promoteStandby();
-case RESTARTS -> restartReplicas();
+      case RESTARTS -> restartReplicas();
       case EMPTY_DISK -> emptyDisk();
       case NEW_MEMBERS -> addMembers();
       case DAMAGED_LOGS -> damageLogs();
@@ -166,10 +177,12 @@ case RESTARTS -> restartReplicas();
     runStep();
 
     Machine standby = cluster.getMachines().getLast();
-    waitUntil("the standby votes", () -> {
-      standby.requestPromotion();
-      return standby.getStatus().isActive();
-    });
+    waitUntil(
+        "the standby votes",
+        () -> {
+          standby.requestPromotion();
+          return standby.getStatus().isActive();
+        });
     runStep();
   }
 

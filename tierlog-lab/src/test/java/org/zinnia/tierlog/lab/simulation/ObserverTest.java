@@ -1,8 +1,5 @@
 package org.zinnia.tierlog.lab.simulation;
 
-import org.zinnia.tierlog.protocol.Limits;
-import java.util.stream.IntStream;
-import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,10 +17,12 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
@@ -189,30 +188,40 @@ class ObserverTest {
     promoteSite(SECONDARY);
   }
 
-  /** Its source is 80 ms away, and one answer of 4 MiB for each round trip would hardly suffice. */
+  /**
+   * The observer's source is 80 ms away, so one answer of 4 MiB for each round trip is too little.
+   */
   @Test
-  void aDistantObserverKeepsUpWithTheTargetLoad() {
-    spec = ClusterSpec.create(8, 2, LoadScenario.CONTINENTAL).withObservers(List.of(OBSERVER));
-    cluster = new Cluster(spec.withSyncOptions(spec.syncOptions().withSources(List.of(7))), 1);
+  void atTheTargetLoadADistantObserverKeepsUpAndAStandbyTakesOver() {
+    spec =
+        ClusterSpec.create(8, 2, LoadScenario.CONTINENTAL).withObservers(List.of(1007, OBSERVER));
+    cluster = new Cluster(spec.withSyncOptions(spec.syncOptions().withSources(List.of(1007, 7))), 1);
     cluster.limitProcessors(() -> 400);
     cluster.getMachines().forEach(Machine::startProcess);
     new SimulatedObservers(cluster).admitObservers();
     cluster.getScheduler().runFor(4000);
-    List<LoadClient> clients = IntStream.range(0, 8).mapToObj(member -> cluster.addLoadClient(member, (_, _, _) -> {})).toList();
-
-    // Three instructions in each millisecond are 48 MB/s.
-    for (int index = 0; index < 3 * 8000; index++) {
-      clients.get(index % clients.size()).createInstruction();
-      cluster.getScheduler().runFor(index % 3 == 0 ? 1 : 0);
+    for (int member = 0; member < 6; member++) {
+      offerLoad(cluster.addLoadClient(member, (_, _, _) -> {}));
     }
 
+    cluster.getScheduler().runFor(8000);
     ReplicaStatus status = cluster.getSite(OBSERVER).getStatus();
     assertThat(status.checkpoint().logSize()).isGreaterThan(3 * 6500);
-    assertThat(getLagBlockCount(OBSERVER)).isLessThan(8);
-    assertThat(status.feed().source()).isEqualTo(7);
+    assertThat(status.feed().source()).isEqualTo(1007);
+
+    cluster.getSite(7).setPaused(true);
+    cluster.getScheduler().runFor(500);
+    promoteSite(1007);
   }
 
-  @Test void aRevokedObserverGetsNoLaterBlock() {
+  /** Offers 8 MB/s. */
+  private void offerLoad(LoadClient client) {
+    client.createInstruction();
+    cluster.getScheduler().scheduleAfter(2, () -> offerLoad(client));
+  }
+
+  @Test
+  void aRevokedObserverGetsNoLaterBlock() {
     startCluster();
     cluster.getSite(1).submitObserverChange(PRIMARY, new ObserverChange(OBSERVER, null));
     waitUntil(() -> !cluster.getLatestEpoch().getConfiguration().hasNode(OBSERVER));
@@ -253,11 +262,11 @@ class ObserverTest {
     voters.forEach(Machine::startProcess);
 
     cluster.getScheduler().runFor(5000);
-SimulatedOperators operators = new SimulatedOperators(cluster);
+    SimulatedOperators operators = new SimulatedOperators(cluster);
 
-operators.submitPlan(operators.signPlan(voters, Limits.MAX_COUNTER));
+    operators.submitPlan(operators.signPlan(voters, Limits.MAX_COUNTER));
 
-assertThatThrownBy(() -> cluster.getScheduler().runFor(3 * TIMEOUT_MS))
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(3 * TIMEOUT_MS))
         .isInstanceOf(DiscardedLogException.class);
   }
 

@@ -1,20 +1,22 @@
 package org.zinnia.tierlog.protocol.cluster;
 
-import org.junit.jupiter.api.BeforeEach;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.CodecAssertions;
-import java.util.stream.Collectors;
-import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.crypto.Hash;
-import java.util.stream.IntStream;
-import org.zinnia.tierlog.protocol.Limits;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.CodecAssertions;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+
 class MemberRecordTest {
   private static final Crypto CRYPTO = Crypto.createNative();
   private static final long DAY_MS = 86_400_000;
@@ -57,7 +59,10 @@ class MemberRecordTest {
 
     assertThat(batch.findFault(epoch, expiryMs)).isNull();
     assertThat(batch.findFault(epoch, expiryMs + 1)).contains("expired");
-    assertThat(new MemberRecord(0, timeMs, SWITCH, 0, signRecord(1, SWITCH).signature()).findFault(epoch)).contains("has not signed");
+    assertThat(
+            new MemberRecord(0, timeMs, SWITCH, 0, signRecord(1, SWITCH).signature())
+                .findFault(epoch))
+        .contains("has not signed");
 
     applyRecords(record);
     applyRecords(signRecord(0, SWITCH));
@@ -67,25 +72,32 @@ class MemberRecordTest {
   @Test
   void aMemberChangesOnlyItsOwnObserversAndSites() {
     for (int id : List.of(1001, 2000, 5000)) {
-      assertThat(signRecord(1, new ObserverChange(id, OBSERVER)).findFault(epoch)).contains("expected one of [2001, 3001, 4001]");
+      assertThat(signRecord(1, new ObserverChange(id, OBSERVER)).findFault(epoch))
+          .contains("expected one of [2001, 3001, 4001]");
     }
     assertThat(signRecord(1, SWITCH).findFault(epoch)).contains("no secondary site");
-    assertThat(signRecord(1, new ObserverChange(2001, null)).findFault(epoch)).contains("no observer 2001");
-    assertThat(signRecord(1, new ObserverChange(2001, SECONDARY)).findFault(epoch)).contains("TLS certificate");
+    assertThat(signRecord(1, new ObserverChange(2001, null)).findFault(epoch))
+        .contains("no observer 2001");
+    assertThat(signRecord(1, new ObserverChange(2001, SECONDARY)).findFault(epoch))
+        .contains("TLS certificate");
   }
 
   @Test
   void aBatchListsNoCertificateTwiceAndKeepsItsDistanceFromTheLast() {
     MemberRecord first = signRecord(1, new ObserverChange(2001, OBSERVER));
-    List<MemberRecord> records = List.of(signRecord(0, SWITCH), first, signRecord(2, new ObserverChange(2002, OBSERVER)));
+    List<MemberRecord> records =
+        List.of(signRecord(0, SWITCH), first, signRecord(2, new ObserverChange(2002, OBSERVER)));
     MemberRecordBatch selected = MemberRecordBatch.selectRecords(epoch, records, timeMs);
 
-    assertThat(new MemberRecordBatch(records).findFault(epoch, timeMs)).contains("repeats a certificate");
+    assertThat(new MemberRecordBatch(records).findFault(epoch, timeMs))
+        .contains("repeats a certificate");
     assertThat(selected.records()).isEqualTo(records.subList(0, 2));
-    CodecAssertions.assertCanonical(new NextEpoch(Hash.ZERO, List.of(), selected), NextEpoch::decode);
+    CodecAssertions.assertCanonical(
+        new NextEpoch(Hash.ZERO, List.of(), selected), NextEpoch::decode);
 
     applyChange(selected);
-    assertThat(new MemberRecordBatch(List.of(signRecord(0, SWITCH))).findFault(epoch, timeMs - 1)).contains("too early");
+    assertThat(new MemberRecordBatch(List.of(signRecord(0, SWITCH))).findFault(epoch, timeMs - 1))
+        .contains("too early");
   }
 
   @Test
@@ -93,22 +105,29 @@ class MemberRecordTest {
     for (int index = 0; index < ObserverRegistry.MAX_BURST; index++) {
       applyRecords(signRecord(0, new ObserverChange(2000, createNode(20 + index, 0))));
     }
-    assertThat(signRecord(0, new ObserverChange(3000, OBSERVER)).findTimeFault(epoch, timeMs)).contains("limit of observer changes");
+    assertThat(signRecord(0, new ObserverChange(3000, OBSERVER)).findTimeFault(epoch, timeMs))
+        .contains("limit of observer changes");
     applyRecords(signRecord(0, new ObserverChange(2000, null)));
 
     for (int index = 0; index < ObserverRegistry.MAX_BURST; index++) {
       applyRecords(signRecord(0, SWITCH));
     }
-    assertThat(new MemberRecordBatch(List.of(signRecord(0, SWITCH))).findFault(epoch, timeMs)).isNotNull();
+    assertThat(new MemberRecordBatch(List.of(signRecord(0, SWITCH))).findFault(epoch, timeMs))
+        .isNotNull();
 
     timeMs += DAY_MS / 4;
     applyRecords(signRecord(0, SWITCH));
-    assertThat(signRecord(0, SWITCH).findTimeFault(epoch, timeMs)).contains("limit of site switches");
+    assertThat(signRecord(0, SWITCH).findTimeFault(epoch, timeMs))
+        .contains("limit of site switches");
   }
 
   @Test
   void noMemberRecordVoidsASignedProposal() {
-    GovernanceRecord record = signProposal(List.of(new MemberChange(0, createNode(12, 1))), List.of(), new ObserverChange(5000, OBSERVER));
+    GovernanceRecord record =
+        signProposal(
+            List.of(new MemberChange(0, createNode(12, 1))),
+            List.of(),
+            new ObserverChange(5000, OBSERVER));
     CodecAssertions.assertCanonical(record, GovernanceRecord::decode);
 
     applyRecords(signRecord(0, SWITCH), signRecord(1, new ObserverChange(2001, OBSERVER)));
@@ -151,27 +170,42 @@ class MemberRecordTest {
   void observersNeedProtocolVersion4() {
     epoch = createFirstEpoch(3);
 
-    assertThat(signRecord(0, new ObserverChange(2000, OBSERVER)).findFault(epoch)).contains("protocol version 4");
+    assertThat(signRecord(0, new ObserverChange(2000, OBSERVER)).findFault(epoch))
+        .contains("protocol version 4");
   }
 
   private boolean isVoteOfMemberZeroValid(int keyIndex) {
     ValidatorSet validators = epoch.getValidators();
     Statement vote = validators.getGenesisCertificate().statement();
-    Bytes share = CRYPTO.bls().createSigner(createKey(keyIndex)).sign(validators.createMessage(vote));
+    Bytes share =
+        CRYPTO.bls().createSigner(createKey(keyIndex)).sign(validators.createMessage(vote));
     return validators.verifySignature(vote, validators.aggregate(Map.of(0, share)));
   }
 
   private MemberRecord signRecord(int member, MemberRecord.Action action) {
-    return MemberRecord.sign(epoch, member, timeMs, action, CRYPTO.ed25519().createSigner(createKey(member)));
+    return MemberRecord.sign(
+        epoch, member, timeMs, action, CRYPTO.ed25519().createSigner(createKey(member)));
   }
 
-  private GovernanceRecord signProposal(List<MemberChange> changes, List<Integer> removed, ObserverChange... observers) {
+  private GovernanceRecord signProposal(
+      List<MemberChange> changes, List<Integer> removed, ObserverChange... observers) {
     GovernanceProposal proposal =
-        new GovernanceProposal(epoch.getConfiguration().number() + 1, Limits.MAX_COUNTER, changes, removed, 1, epoch.getParameters())
+        new GovernanceProposal(
+                epoch.getConfiguration().number() + 1,
+                Limits.MAX_COUNTER,
+                changes,
+                removed,
+                1,
+                epoch.getParameters())
             .withObserverChanges(List.of(observers));
     Bytes message = proposal.createMessage(epoch.getClusterId());
-    return GovernanceRecord.assemble(epoch, proposal,
-        Stream.of(0, 1, 2, 3).collect(Collectors.toMap(id -> id, id -> CRYPTO.bls().createSigner(createKey(id)).sign(message))));
+    return GovernanceRecord.assemble(
+        epoch,
+        proposal,
+        Stream.of(0, 1, 2, 3)
+            .collect(
+                Collectors.toMap(
+                    id -> id, id -> CRYPTO.bls().createSigner(createKey(id)).sign(message))));
   }
 
   private void applyRecords(MemberRecord... records) {
@@ -185,12 +219,30 @@ class MemberRecordTest {
   }
 
   private void startNextEpoch(NextEpoch next) {
-    epoch = epoch.createNext(new Checkpoint(epoch.getNumber(), epoch.getNumber() + 1, timeMs, 0, Hash.ZERO, 0, Hash.ZERO, next));
+    epoch =
+        epoch.createNext(
+            new Checkpoint(
+                epoch.getNumber(),
+                epoch.getNumber() + 1,
+                timeMs,
+                0,
+                Hash.ZERO,
+                0,
+                Hash.ZERO,
+                next));
   }
 
   private static Epoch createFirstEpoch(int version) {
     List<Member> members = IntStream.range(0, 5).mapToObj(id -> createNode(id, 1)).toList();
-    return Epoch.createFirst(new Genesis("test", Hash.ZERO, 1, Parameters.derive(100, 2, 1).withEpochDurationMs(DAY_MS), members, version), CRYPTO);
+    return Epoch.createFirst(
+        new Genesis(
+            "test",
+            Hash.ZERO,
+            1,
+            Parameters.derive(100, 2, 1).withEpochDurationMs(DAY_MS),
+            members,
+            version),
+        CRYPTO);
   }
 
   private static Bytes createKey(int index) {
@@ -199,8 +251,17 @@ class MemberRecordTest {
 
   private static Member createNode(int keyIndex, int accountCount) {
     Bytes ed25519Key = CRYPTO.ed25519().createSigner(createKey(keyIndex)).getPublicKey();
-    return new Member("node-" + keyIndex, "east", new Address("127.0.0.1", 1000), new Address("127.0.0.1", 1001),
-        CRYPTO.bls().createSigner(createKey(keyIndex)).getPublicKey(), CRYPTO.bls().provePossession(createKey(keyIndex)),
-        ed25519Key, createKey(-1 - keyIndex), List.of(ed25519Key), accountCount, 0);
+    return new Member(
+        "node-" + keyIndex,
+        "east",
+        new Address("127.0.0.1", 1000),
+        new Address("127.0.0.1", 1001),
+        CRYPTO.bls().createSigner(createKey(keyIndex)).getPublicKey(),
+        CRYPTO.bls().provePossession(createKey(keyIndex)),
+        ed25519Key,
+        createKey(-1 - keyIndex),
+        List.of(ed25519Key),
+        accountCount,
+        0);
   }
 }

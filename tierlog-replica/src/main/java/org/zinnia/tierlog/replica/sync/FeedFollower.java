@@ -37,6 +37,7 @@ public final class FeedFollower {
   /** With this many blocks in progress, it asks for no more. */
   private static final int MAX_DOWNLOADS = 64;
 
+  private static final int MAX_LAG_IN_TIMEOUTS = 4;
   private static final int CHECK_INTERVAL_IN_TIMEOUTS = 2;
   private static final int MAX_TIMEOUT_DOUBLINGS = 3;
 
@@ -59,6 +60,7 @@ public final class FeedFollower {
   private final List<SyncMessage.BatchesRequest> batchRequests = new ArrayList<>();
   private SyncMessage.@Nullable FollowRequest blockRequest;
   private boolean isNearTip;
+  private long keepsUpUntilMs = Long.MIN_VALUE;
   private int slowSourceCount;
   private long meanBlockBytes;
   private long checkedAtMs;
@@ -105,6 +107,14 @@ public final class FeedFollower {
     downloads.clear();
     isNearTip = false;
     cancelRequests();
+  }
+
+  /**
+   * Returns whether it was near the tip a moment ago. A burst must not interrupt an observer's
+   * reads.
+   */
+  public boolean wasRecentlyNearTip() {
+    return clock.getNowMs() < keepsUpUntilMs;
   }
 
   public void onConnectionLost(int peer, Epoch epoch) {
@@ -188,6 +198,10 @@ public final class FeedFollower {
     }
     // An answer also ends at a boundary, however long the log is.
     isNearTip = !topLayer.isCatchingUp() && (isNearTip || !hasBoundary());
+    if (isNearTip) {
+      keepsUpUntilMs =
+          clock.getNowMs() + (long) MAX_LAG_IN_TIMEOUTS * epoch.getParameters().blockTimeoutMs();
+    }
   }
 
   /**

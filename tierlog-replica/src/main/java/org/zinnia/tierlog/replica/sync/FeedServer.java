@@ -2,7 +2,9 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
@@ -12,14 +14,12 @@ import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Serves the end of the log to {@link FeedFollower}s. They have a queue and a budget of their own,
- * so they delay neither a vote nor a voter that catches up.
+ * Serves the end of the log to {@link FeedFollower}s. A feed is live traffic, not a background
+ * transfer: a standby that has lost its primary needs the log's full rate from a new source at
+ * once.
  */
 public final class FeedServer {
-  /** Several times the target load. A pure observer has no vote that its CPU could delay. */
-  private static final int SITE_BYTES_PER_SECOND = 256 << 20;
-
-  private static final int OBSERVER_BYTES_PER_SECOND = 1 << 30;
+  private static final int OWN_BYTES_PER_SECOND = 1 << 30;
   private static final int MAX_RUNNING_READS = 2;
 
   private final ReplicaStore store;
@@ -27,7 +27,11 @@ public final class FeedServer {
   private final HistoryReader reader;
   private final NodeIdentity identity;
   private final SyncOptions options;
-  private final ReadQueue reads;
+  private final Network network;
+  private final ReadQueue ownReads;
+
+  /** What a voter sends to learners and to the observers of others. Their owners take turns. */
+  private final ReadQueue foreignReads;
 
   /** By follower: the height above which it waits for a block. */
   private final Map<Integer, Long> waitingHeights = new TreeMap<>();
@@ -43,24 +47,37 @@ public final class FeedServer {
       NodeIdentity identity,
       SyncOptions options) {
     this.store = store;
+    this.network = network;
 
     this.reader = new HistoryReader(store, network, epochs);
     this.identity = identity;
     this.options = options;
     this.certifiedHeight = store.getCommittedHeight();
-    int bytesPerSecond =
-        NodeIds.isObserver(identity.keys().member())
-            ? OBSERVER_BYTES_PER_SECOND
-            : SITE_BYTES_PER_SECOND;
-    this.reads =
+
+    ReadQueue.ReadThreads threads =
+        (_, task) ->
+            listener.submitRead(
+                () -> {
+                  var _ = task.getAsLong();
+                });
+    int timeoutMs = 2 * epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+    int foreignBytesPerSecond = options.totalBytesPerSecond();
+    this.ownReads =
         new ReadQueue(
             clock,
-            // All observers of a member share one turn on the upload.
-            (peer, task) -> listener.submitBackgroundRead(NodeIds.getOwner(peer), task),
-            bytesPerSecond,
-            bytesPerSecond,
+            threads,
+            OWN_BYTES_PER_SECOND,
+            OWN_BYTES_PER_SECOND,
             MAX_RUNNING_READS,
-            2 * epochs.getLatestEpoch().getParameters().blockTimeoutMs());
+            timeoutMs);
+    this.foreignReads =
+        new ReadQueue(
+            clock,
+            threads,
+            foreignBytesPerSecond,
+            foreignBytesPerSecond,
+            MAX_RUNNING_READS,
+            timeoutMs);
   }
 
   /** Sends the blocks above the requested height, as soon as there is one with a certificate. */
@@ -74,18 +91,22 @@ public final class FeedServer {
   }
 
   /**
-   * Serves a follower's request for recent batches. Returns false for any other, which gets the
-   * budget of old history.
+   * Serves a follower's request for recent batches, and returns false for any other request. A
+   * leader needs its upload, so it refuses the followers of other members, which then ask
+   * elsewhere.
    */
-  public boolean serveBatches(int peer, SyncMessage.BatchesRequest request) {
-    boolean isFeed =
-        identity.isFollower(peer)
-            && store.getCommittedHeight() - request.firstHeight()
-                <= 2L * options.snapshotLagBlocks();
-    if (isFeed) {
-      reads.addRead(peer, () -> reader.sendBackfillBatches(peer, request));
+  public boolean serveBatches(int peer, SyncMessage.BatchesRequest request, boolean isLeading) {
+    if (!identity.isFollower(peer)
+        || store.getCommittedHeight() - request.firstHeight() > 2L * options.snapshotLagBlocks()) {
+      return false;
     }
-    return isFeed;
+
+    if (isLeading && isForeign(peer)) {
+      network.send(peer, new PeerMessage.Sync(new SyncMessage.BatchesEnd(request)));
+    } else {
+      addRead(peer, () -> reader.sendBackfillBatches(peer, request));
+    }
+    return true;
   }
 
   public void onCommitted(CommittedBlock block) {
@@ -104,10 +125,23 @@ public final class FeedServer {
   }
 
   public void poll() {
-    reads.poll();
+    ownReads.poll();
+    foreignReads.poll();
   }
 
   private void queueBlocks(int peer, long height) {
-    reads.addRead(peer, () -> reader.sendFollowedBlocks(peer, height));
+    addRead(peer, () -> reader.sendFollowedBlocks(peer, height));
+  }
+
+  private void addRead(int peer, LongSupplier task) {
+    if (isForeign(peer)) {
+      foreignReads.addRead(NodeIds.getOwner(peer), task);
+    } else {
+      ownReads.addRead(peer, task);
+    }
+  }
+
+  private boolean isForeign(int peer) {
+    return identity.isVoter() && NodeIds.getOwner(peer) != identity.getLatestId();
   }
 }

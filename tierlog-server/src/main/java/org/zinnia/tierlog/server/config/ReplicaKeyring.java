@@ -87,8 +87,11 @@ public final class ReplicaKeyring implements Keyring {
     if (description == null) {
       throw loaded.isEmpty() || !NodeIds.isObserver(siteId)
           ? new IllegalArgumentException(
-              "configuration %d has no %s; it starts once the record that adds it is in effect"
-                  .formatted(configuration.number(), NodeIds.formatSite(siteId)))
+              "configuration %d has no %s; a new %s starts once the record that adds it is in effect"
+                  .formatted(
+                      configuration.number(),
+                      NodeIds.formatSite(siteId),
+                      NodeIds.isObserver(siteId) ? "observer" : "member"))
           : new ReplacedKeysException(siteId);
     }
 

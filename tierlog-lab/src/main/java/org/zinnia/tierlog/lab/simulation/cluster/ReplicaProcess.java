@@ -278,7 +278,7 @@ final class ReplicaProcess implements ReplicaListener {
 
   @Override
   public void onMisbehavior(int member, String cause) {
-    if (cluster.getMachines().get(member).isHonest()) {
+    if (cluster.getVotingSite(member).isHonest() && cluster.getSite(member).isHonest()) {
       observer.onHonestMemberReported(machine, member, cause);
     }
   }
