@@ -195,7 +195,8 @@ class ObserverTest {
   void atTheTargetLoadADistantObserverKeepsUpAndAStandbyTakesOver() {
     spec =
         ClusterSpec.create(8, 2, LoadScenario.CONTINENTAL).withObservers(List.of(1007, OBSERVER));
-    cluster = new Cluster(spec.withSyncOptions(spec.syncOptions().withSources(List.of(1007, 7))), 1);
+    cluster =
+        new Cluster(spec.withSyncOptions(spec.syncOptions().withSources(List.of(1007, 7))), 1);
     cluster.limitProcessors(() -> 400);
     cluster.getMachines().forEach(Machine::startProcess);
     new SimulatedObservers(cluster).admitObservers();

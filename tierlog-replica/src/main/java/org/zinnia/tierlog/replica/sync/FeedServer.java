@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -96,7 +97,7 @@ public final class FeedServer {
    * elsewhere.
    */
   public boolean serveBatches(int peer, SyncMessage.BatchesRequest request, boolean isLeading) {
-    if (!identity.isFollower(peer)
+    if (!(identity.isFollower(peer) || isNewVoter(peer))
         || store.getCommittedHeight() - request.firstHeight() > 2L * options.snapshotLagBlocks()) {
       return false;
     }
@@ -143,5 +144,15 @@ public final class FeedServer {
 
   private boolean isForeign(int peer) {
     return identity.isVoter() && NodeIds.getOwner(peer) != identity.getLatestId();
+  }
+
+  /**
+   * Returns whether the latest boundary has promoted {@code peer}, which follows until it has that
+   * block.
+   */
+  private boolean isNewVoter(int peer) {
+    ConfigurationChange change =
+        identity.epochs().getLatestEpoch().getStartCheckpoint().getConfigurationChange();
+    return change != null && change.getNoncesByPromotedMember().containsKey(peer);
   }
 }

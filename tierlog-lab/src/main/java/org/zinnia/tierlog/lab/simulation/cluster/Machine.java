@@ -12,6 +12,7 @@ import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
@@ -399,9 +400,10 @@ public final class Machine {
     killProcess();
   }
 
-  void deliverMessage(int sender, InboundMessage message) {
+  void deliverMessage(int senderSiteId, InboundMessage message) {
     if (process != null) {
-      process.deliverMessage(sender, message);
+      Configuration known = process.getEpochs().getLatestEpoch().getConfiguration();
+      process.deliverMessage(known.getNodeId(senderSiteId), message);
     }
   }
 
