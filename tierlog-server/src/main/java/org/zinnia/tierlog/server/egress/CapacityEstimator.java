@@ -47,7 +47,8 @@ final class CapacityEstimator {
   private double increase = MAX_INCREASE;
   private double intervalBytes;
   private long intervalStartNs;
-  private long changedNs;
+  private boolean hasFoundQueue;
+ private long changedNs;
   private long decreasedNs;
   private long probeSentNs;
   private boolean isAwaitingSample;
@@ -97,7 +98,9 @@ final class CapacityEstimator {
             : showsNoQueue(smallSamples) && showsNoQueue(largeSamples);
     if (isSafe) {
       changedNs = nowNs;
-      bytesPerS = Math.min(bytesPerS * (1 + increase), MAX_BYTES_PER_S);
+      // A nearly idle log has few probes, and no batches that an overshoot could delay.
+ double factor = (hasFoundQueue || !largeSamples.isEmpty()) ? 1 + increase : 2;
+ bytesPerS = Math.min(bytesPerS * factor, MAX_BYTES_PER_S);
       increase = Math.min(increase * INCREASE_GROWTH, MAX_INCREASE);
     }
   }
@@ -128,7 +131,8 @@ final class CapacityEstimator {
     increase = Math.max(MIN_INCREASE, decrease / 8);
     changedNs = nowNs;
     decreasedNs = nowNs;
-    return medianNs;
+ hasFoundQueue = true;
+ return medianNs;
   }
 
   private boolean showsNoQueue(Map<Integer, Sample> samples) {
