@@ -1,5 +1,7 @@
 # Submit failover
 
+This design was replaced by [credits and hedges](client-credits.md).
+
 ## Problem
 
 On 300 machines, with a third paused, the busiest member's generator sent 1.2 of its 14.5 MB/s for 8 s. Reading the SDK
