@@ -38,6 +38,9 @@ each of `traffic/followers` on 16 quiet cores, with a normal p99 of 0.6 s:
 **Wrong guess.** A full page was taken as a sign that the estimate limits the sender. In those runs it reached 107 MB/s on a link of 12.5 MB/s, whose socket buffers were the
 real limit. It now rises only while 95% of it is used. Followers also got their own connection, since a backlog that the scheduler cannot see must not hold up receipts.
 
+**Slow start cost a replay.** At 25% a step, a distant replica's first answers of 8 MiB waited up to 0.8 s, and it lost ground on a log of 24 MB/s (`CatchUpLoadTest`).
+The estimate now doubles while probes arrive far ahead of the model.
+
 ## What stays
 
 `BackfillPacer` protects the receiver's CPU and download, which a sender's scheduler cannot see. The byte budgets of `ReadQueue` bound the disk reads of faulty peers.

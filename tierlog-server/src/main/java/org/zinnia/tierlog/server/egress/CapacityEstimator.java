@@ -98,8 +98,7 @@ final class CapacityEstimator {
             : showsNoQueue(smallSamples) && showsNoQueue(largeSamples);
     if (isSafe) {
       changedNs = nowNs;
-      // A nearly idle log has few probes, and no batches that an overshoot could delay.
- double factor = (hasFoundQueue || !largeSamples.isEmpty()) ? 1 + increase : 2;
+      double factor = canDouble() ? 2 : 1 + increase;
  bytesPerS = Math.min(bytesPerS * factor, MAX_BYTES_PER_S);
       increase = Math.min(increase * INCREASE_GROWTH, MAX_INCREASE);
     }
@@ -133,6 +132,12 @@ final class CapacityEstimator {
     decreasedNs = nowNs;
  hasFoundQueue = true;
  return medianNs;
+  }
+
+  /** Holds until the first queue, if there are no batches or they arrive far ahead of the model. */
+  private boolean canDouble() {
+    long earlyCount = largeSamples.values().stream().filter(sample -> sample.delayNs() < -INTERVAL_NS).count();
+    return !hasFoundQueue && 2 * earlyCount >= largeSamples.size();
   }
 
   private boolean showsNoQueue(Map<Integer, Sample> samples) {
