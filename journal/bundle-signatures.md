@@ -29,4 +29,11 @@ Of all system calls, 58% read the thread's CPU clock for the peers' budgets, but
 ## The linger
 
 A cluster makes one bundle per member and linger. At 300 members, the 0.81 core above is for ten blocks a second, and tier 2 now makes about thirty, so the 75 ms stay. Small clusters
-lingered as long as one of 50 members, for nothing. Their linger now shrinks in proportion, to 10 ms at least.
+linger as long as one of 50 members, so we tried a linger in proportion to the members ("Shorten the bundle linger of small memberships"). Eight replicas, continental network, seeds 1 to 3, alternating:
+
+| p99, ms | 50 ms | 10 ms |
+|---|---|---|
+| 8,000/s on 14 cores | 481, 455, 461 | 443, 434, 425 |
+| 20,000/s on 8 cores | 592, 448, 461 | 545, 501, 545 |
+
+The host was busy during the first pair. With one core for each replica, the further bundles cost more than the shorter wait gains.

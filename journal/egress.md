@@ -41,6 +41,15 @@ real limit. It now rises only while 95% of it is used. Followers also got their 
 **Slow start cost a replay.** At 25% a step, a distant replica's first answers of 8 MiB waited up to 0.8 s, and it lost ground on a log of 24 MB/s (`CatchUpLoadTest`).
 The estimate now doubles while probes arrive far ahead of the model.
 
+## Results
+
+Seeds 1 to 3, with credits, on 14 and 10 quiet cores. No run had a failover or deposed a leader. The host was busy during the first pair.
+
+| Build | `traffic/followers`: p99 over normal, ms | Followers' part | `traffic/small-bundles`: p99 over normal, ms |
+|---|---|---|---|
+| Before the doubling | 720/481, 563/455, 557/461 | 83, 91, 89% | 689/569, 511/515, 495/448 |
+| With it, and [a linger of 10 ms](bundle-signatures.md) | 527/443, 527/434, 500/425 | 84, 86, 87% | 567/487, 512/462, 464/424 |
+
 ## What stays
 
 `BackfillPacer` protects the receiver's CPU and download, which a sender's scheduler cannot see. The byte budgets of `ReadQueue` bound the disk reads of faulty peers.

@@ -47,8 +47,7 @@ public record Parameters(
   private static final int FREE_FAN_OUT = 50;
 
   private static final int MIN_LANE_INTERVAL_MS = 50;
-  private static final int MIN_LINGER_MS = 10;
- private static final int MAX_TIME_MS = 600_000;
+  private static final int MAX_TIME_MS = 600_000;
   private static final long MAX_RETENTION_S = 1L << 32;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
 
@@ -164,17 +163,11 @@ public record Parameters(
         Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs) + 4 * queueingMs,
         blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs + 4 * queueingMs,
         resendTimeoutMs + fanOutMs + 5 * queueingMs,
-        isPacked ? bundleLingerMs : scaleLingerMs(memberCount),
+        isPacked ? bundleLingerMs : bundleLingerMs + fanOutMs / 5,
         laneWindowBytes,
         epochDurationMs,
         leaderRegion,
         retentionS);
-  }
-
-  /** Each member seals one bundle per linger, so fewer members can have a shorter one. */
-  private int scaleLingerMs(int memberCount) {
-    int shortenedMs = Math.max(MIN_LINGER_MS, bundleLingerMs * memberCount / FREE_FAN_OUT);
-    return Math.min(shortenedMs, bundleLingerMs) + computeFanOutMs(memberCount) / 5;
   }
 
   public static Parameters decode(Decoder in) {

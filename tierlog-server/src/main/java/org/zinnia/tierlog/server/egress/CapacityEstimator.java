@@ -48,7 +48,7 @@ final class CapacityEstimator {
   private double intervalBytes;
   private long intervalStartNs;
   private boolean hasFoundQueue;
- private long changedNs;
+  private long changedNs;
   private long decreasedNs;
   private long probeSentNs;
   private boolean isAwaitingSample;
@@ -99,7 +99,7 @@ final class CapacityEstimator {
     if (isSafe) {
       changedNs = nowNs;
       double factor = canDouble() ? 2 : 1 + increase;
- bytesPerS = Math.min(bytesPerS * factor, MAX_BYTES_PER_S);
+      bytesPerS = Math.min(bytesPerS * factor, MAX_BYTES_PER_S);
       increase = Math.min(increase * INCREASE_GROWTH, MAX_INCREASE);
     }
   }
@@ -130,13 +130,14 @@ final class CapacityEstimator {
     increase = Math.max(MIN_INCREASE, decrease / 8);
     changedNs = nowNs;
     decreasedNs = nowNs;
- hasFoundQueue = true;
- return medianNs;
+    hasFoundQueue = true;
+    return medianNs;
   }
 
   /** Holds until the first queue, if there are no batches or they arrive far ahead of the model. */
   private boolean canDouble() {
-    long earlyCount = largeSamples.values().stream().filter(sample -> sample.delayNs() < -INTERVAL_NS).count();
+    long earlyCount =
+        largeSamples.values().stream().filter(sample -> sample.delayNs() < -INTERVAL_NS).count();
     return !hasFoundQueue && 2 * earlyCount >= largeSamples.size();
   }
 
