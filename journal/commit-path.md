@@ -30,6 +30,12 @@ The lanes' collectors gain more in small committees. With three seeds at 8 MB/s,
 | 8, global | 1,143, 1,186, 973 | 816, 824, 912 | 742, 886, 728 |
 | 50, global | 946, 946, 954 | 768, 780, 773 | 751, 758, 757 |
 
+At 1,000 members nothing was gained at first: p50 was 883 ms and the worst second's p99 1,258 ms. The interval of 196 ms was sized for a leader without hubs, and
+each commit waited for it. With 108 ms they are 692 and 1,055 ms, at a mean CPU load of 35% instead of 33%.
+
+With a third of 300 paused, the worst second's p99 fell from 2,627 to 2,269 ms, partly through the new view timer, and p50 in the fifth second from 874 to 771 ms.
+With a third that claims hubs and drops their votes, those figures fell from 1,900 to 1,622 ms and from 810 to 665 ms.
+
 ## Choices
 
 | Question | Chosen | Rejected, and why |

@@ -83,10 +83,10 @@ public record EngineConfig(
           Math.ceilDiv(proposalIntervalMs, 3), proposalIntervalMs - MAX_LANE_INTERVAL_REDUCTION_MS);
     }
     int fanOutMs = usesHubs() ? getFanOutMs() / HUB_FAN_OUT_DIVISOR : getFanOutMs();
+    // The interval of a very large membership is sized for a leader without hubs.
+    int maxReductionMs = MAX_BLOCK_INTERVAL_REDUCTION_MS + (usesHubs() ? 2 * fanOutMs : 0);
     int reducedMs =
-        Math.max(
-            Math.ceilDiv(proposalIntervalMs, 3),
-            proposalIntervalMs - MAX_BLOCK_INTERVAL_REDUCTION_MS);
+        Math.max(Math.ceilDiv(proposalIntervalMs, 3), proposalIntervalMs - maxReductionMs);
     return Math.min(proposalIntervalMs, reducedMs + fanOutMs / 2);
   }
 
