@@ -45,6 +45,18 @@ These runs had no limit on subscriptions. The 16.5 s is that of the three busies
 members' worst second fell from 4.4 to 3.5 s in that run. A paused third costs dissemination nothing, since each new leader's first topology
 leaves out whoever did not sign its view: the time goes to detection and to the backlog.
 
+## The slowest fetch
+
+With 120 members in committees of 20, `withhold_data:even` still gave a worst second of 4 to 7 s for seed 1. Liars that withheld only as relays gave 0.9 s, so we blamed lying
+leaders and flow control. That was wrong. Logging every batch that was missing for over 500 ms showed two causes, both in repair:
+
+- A few replicas asked ten peers in a row, for 2.7 s. Tier 2 needs every honest replica, so it waits for the unluckiest of about 500 fetchers, or 2,400 with 300 members.
+- Each duplicate in one answer doubled the repair delay, so a single race on quick links left voters waiting 1.1 to 1.6 s before they asked at all.
+
+Lanes now share which peers were silent, a retry within the region has a third of the timeout, and the repair delay follows the time that the overtaken answer took.
+Together these cut the worst second from 7,439 and 2,311 ms to 2,693 and 1,951 ms, and duplicates on 7 Mbit/s from 15 to 10%. A variant with only the first two removed the
+long series of requests, but left the worst second of a shorter run at 3.3 s.
+
 ## What failed
 
 - **One `PeerSelector` for all lanes,** so that a silent peer is found once. All lanes then asked the same peer at once, and exhausted its serving budget together.

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -37,6 +38,11 @@ public final class Fetcher {
   /** An answer that is slower than this times out although its parts keep arriving. */
   private static final int MIN_ANSWER_BYTES_PER_MS = 200;
 
+  /**
+   * After a silent peer, one in this region has the timeout divided by this to begin its answer.
+   */
+  private static final int NEARBY_TIMEOUT_DIVISOR = 3;
+
   /** The timeout doubles, and the minimum speed halves, this many times at most. */
   private static final int MAX_TIMEOUT_EXPONENT = 3;
 
@@ -58,6 +64,10 @@ public final class Fetcher {
   private final RandomGenerator random;
   private final Timing timing;
   private final PeerSelector selector;
+
+  /** Is told of each peer whose request has timed out without any answer. */
+  private IntConsumer silenceListener = _ -> {};
+
   private final List<Integer> committee;
   private final List<Integer> members;
   private final List<Integer> nearbyPeers;
@@ -133,6 +143,10 @@ public final class Fetcher {
   public boolean pollReady() {
     if (source != NONE && answerTimeout.hasExpired()) {
       isTimeoutUnconfirmed = true;
+      if (allowances.getOrDefault(source, 0L) == MAX_ANSWER_BYTES) {
+        silenceListener.accept(source);
+      }
+
       answerExponent = Math.min(answerExponent + 1, MAX_ANSWER_EXPONENT);
       avoidPeer(source);
       source = NONE;
@@ -184,7 +198,10 @@ public final class Fetcher {
     nextRequest.restart(timing.requestTimeoutMs());
 
     // After a long answer, the source's egress scheduler delays the next one.
-    answerTimeout.restart((peer == distantPeer ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs());
+    answerTimeout.restart(
+        (peer == distantPeer ? LONG_ANSWER_TIMEOUTS : 1)
+            * getTimeoutMs()
+            / (isQuickAnswerExpected(peer) ? NEARBY_TIMEOUT_DIVISOR : 1));
   }
 
   /**
@@ -201,6 +218,10 @@ public final class Fetcher {
    */
   public int getMaxAnswerBytes() {
     return LONG_ANSWER_BYTES >> (2 * answerExponent);
+  }
+
+  public void setSilenceListener(IntConsumer listener) {
+    silenceListener = listener;
   }
 
   public boolean isAvoided(int peer) {
@@ -271,7 +292,7 @@ public final class Fetcher {
       lastHelpfulPeer = hasHelped ? peer : NONE;
       failureCount = 0;
       timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
-      if (hasContinuation && isLong) {
+      if (hasContinuation) {
         awaitAnswer(peer);
       } else if (hasContinuation) {
         emptyAnswerPeer = peer;
@@ -298,6 +319,17 @@ public final class Fetcher {
   private boolean isAnswerLong() {
     return MAX_ANSWER_BYTES - allowances.getOrDefault(source, MAX_ANSWER_BYTES)
         >= LONG_ANSWER_BYTES;
+  }
+
+  /**
+   * A block waits for the unluckiest of thousands of fetches, which meets several liars in a row.
+   */
+  private boolean isQuickAnswerExpected(int peer) {
+    return isTimeoutUnconfirmed
+        && failureCount > 1
+        && timeoutExponent == 0
+        && peer != distantPeer
+        && nearbyPeers.contains(peer);
   }
 
   private long getTimeoutMs() {

@@ -27,10 +27,16 @@ public final class RepairDelay {
     this.decayMs = (long) DECAY_TIMEOUTS * timing.laneTimeoutMs();
   }
 
-  /** Doubles the delay, up to its limit. */
-  public void onDuplicateBatch() {
-    long nowMs = clock.getNowMs();
-    restoredMs = Math.min(Math.max(restoredMs, nowMs) + decayMs, nowMs + MAX_EXPONENT * decayMs);
+  /**
+   * Reports that a push has overtaken an answer which took {@code answerMs}. The delay doubles
+   * until it covers twice that time, so a race on quick links does not lengthen it.
+   */
+  public void onOvertakenAnswer(long answerMs) {
+    int exponent = 0;
+    while (exponent < MAX_EXPONENT && (baseDelayMs << exponent) < 2 * answerMs) {
+      exponent++;
+    }
+    restoredMs = Math.max(restoredMs, clock.getNowMs() + exponent * decayMs);
   }
 
   /** A push after its answer may be a liar's, so it doubles only the base delay. */

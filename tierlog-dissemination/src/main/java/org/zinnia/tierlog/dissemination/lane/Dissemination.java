@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -67,6 +68,11 @@ public final class Dissemination {
                         topologies.get(lane.getIndex()),
                         gossip::isNeighbor))
             .toList();
+    // Lanes share only which peers are silent. With shared latencies, all would ask the same peer.
+    List<Fetcher> fetchers = runtimes.stream().map(LaneRuntime::getFetcher).toList();
+    for (Fetcher fetcher : fetchers) {
+      fetcher.setSilenceListener(peer -> fetchers.forEach(other -> other.avoidPeer(peer)));
+    }
   }
 
   /** Creates the voter of this replica's own lane, and routes the committee's messages to it. */

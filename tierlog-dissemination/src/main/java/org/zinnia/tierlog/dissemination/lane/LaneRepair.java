@@ -56,6 +56,7 @@ final class LaneRepair {
   private long missingSinceMs;
   private long pushedHeight;
   private long pushedMs;
+
   private long orderedMs;
 
   /** Until when the next chunk of a pushed bundle is awaited. */
@@ -66,6 +67,7 @@ final class LaneRepair {
 
   private boolean isViewChangeWaiting;
   private @Nullable BatchRequest request;
+  private long requestedMs;
   private @Nullable ProposalRef lastFetched;
 
   /** The size of the batches of the current answer so far. */
@@ -102,6 +104,10 @@ final class LaneRepair {
     if (!chain.hasReached(certificate.getCommitted())) {
       offers.put(neighbor, certificate);
     }
+  }
+
+  Fetcher getFetcher() {
+    return fetcher;
   }
 
   boolean isExpected(int peer) {
@@ -206,6 +212,7 @@ final class LaneRepair {
     }
 
     if (missing == null || oldestMissing == null || chain.hasReached(oldestMissing)) {
+
       oldestMissing = missing == null ? null : orphans.findGap(missing);
       missingSinceMs = clock.getNowMs();
     }
@@ -269,6 +276,8 @@ final class LaneRepair {
   private void sendRequest(
       ProposalRef target, boolean isForVote, boolean isCatchingUp, List<Integer> liveHolders) {
     orphans.onRequested(target);
+    requestedMs = clock.getNowMs();
+
     answerBytes = 0;
     request =
         new BatchRequest(
@@ -328,7 +337,7 @@ final class LaneRepair {
       isRelayBehind = true;
       fetcher.onProgress(sender);
     } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= pushedHeight) {
-      delay.onDuplicateBatch();
+      delay.onOvertakenAnswer(clock.getNowMs() - requestedMs);
     }
   }
 }

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
+import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.PushSources;
 import org.zinnia.tierlog.dissemination.relay.Relay;
@@ -160,6 +161,10 @@ final class LaneRuntime {
         ? repair.isExpected(sender)
         : (sender == lane.getLeader() || isPushSource(sender))
             && lane.getChain().getQuotas().mayPush(sender);
+  }
+
+  Fetcher getFetcher() {
+    return repair.getFetcher();
   }
 
   Relay getRelay() {

@@ -52,6 +52,19 @@ class FetcherTest {
   }
 
   @Test
+  void furtherSilentPeersOfTheRegionCostAThirdOfATimeoutAndAreReported() {
+    List<Integer> silentPeers = new ArrayList<>();
+    fetcher.setSilenceListener(silentPeers::add);
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+
+    sendRequest();
+
+    assertThat(isReadyAt(timeoutMs + timeoutMs / 3)).isTrue();
+    assertThat(silentPeers).containsExactly(1, 2);
+  }
+
+  @Test
   void aLostConnectionEndsTheRequestAtOnce() {
     sendRequest();
     fetcher.onConnectionLost(2);
