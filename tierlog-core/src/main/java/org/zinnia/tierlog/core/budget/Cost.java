@@ -21,6 +21,14 @@ public final class Cost {
     return byteCount + OVERHEAD_BYTES;
   }
 
+  /**
+   * Returns what a bundle of {@code bundleCost} uses of its member's equal share. Quiet members
+   * cannot fill their bundles, so the signature counts only up to twice its own cost.
+   */
+  public static long computeShareCost(long bundleCost) {
+    return Math.max(bundleCost - OVERHEAD_BYTES, Math.min(bundleCost, 2L * OVERHEAD_BYTES));
+  }
+
   /** Returns the cost of a batch whose bytes take its leader about as long as its votes do. */
   public static long computeRoundCost(int committeeSize) {
     return (long) committeeSize * OVERHEAD_BYTES;

@@ -79,7 +79,7 @@ final class HedgeTimer {
     boolean isThrottled = isRecovering() || sender.isThrottled(lane, stream.getId().member());
     long usualMs =
         Math.max(
-            isThrottled ? selector.getUsualLatencyMs() : load.getOrderDelayMs(),
+            isThrottled ? selector.getUsualLatencyMs() : load.getOrderDelayMs() * 3 / 2,
             timing.minHedgeDelayMs());
     double baseMs = usualMs + computeTransferMs(stream, bundle);
     if (elapsedMs <= baseMs || lane.getSilenceMs() >= 2 * usualMs) {

@@ -110,6 +110,13 @@ final class DeliveryWindow {
     return minDelayMs != Long.MAX_VALUE && MIN_DELAY_FACTOR * minDelayMs > horizonMs;
   }
 
+  /** Returns what the stage would have delivered in its silence beyond {@code usualGapMs}. */
+  long computeStallCost(long usualGapMs, long nowMs) {
+    return flights.isEmpty()
+        ? 0
+        : (long) (costPerMs * Math.clamp(nowMs - deliveredMs - usualGapMs, 0, minHorizonMs));
+  }
+
   boolean isDraining() {
     return state == State.DRAINING;
   }

@@ -143,7 +143,7 @@ public final class LoadMeter {
       MemberLoad load = getMemberLoad(ordered.member());
       load.recentCost += cost;
       load.usualCost += cost;
-      load.shareBalance -= cost;
+      load.shareBalance -= Cost.computeShareCost(cost);
       // A restored block may be of an epoch with other lanes.
       recentLaneCosts[Math.floorMod(ordered.lane(), recentLaneCosts.length)] += cost;
       blockCost += cost;
@@ -170,7 +170,7 @@ public final class LoadMeter {
 
   /** Returns what the lane orders in {@link Timing#orderWindowMs} at its present rate. */
   public long getLaneWindow(int lane) {
-    return (long) (getLaneRate(lane) * timing.orderWindowMs());
+    return (long) (Math.max(getLaneLoad(lane), getMeanLaneRate()) * timing.orderWindowMs());
   }
 
   /** Reports the cost that all lanes still hold after a block. */

@@ -57,7 +57,7 @@ public final class Pacer {
   private final LoadMeter load;
   private final int lane;
   private final Timing timing;
-  private final long minVoteWindow;
+  private final long roundCost;
   private final long maxOrderWindow;
   private final DeliveryWindow votes;
   private final DeliveryWindow order;
@@ -65,6 +65,7 @@ public final class Pacer {
   private double reserveShare = INITIAL_VOTE_LOAD_FACTOR / VOTE_RESERVE_FACTOR;
   private double loadBeforeBacklog;
   private boolean isBacklogged;
+  private long minVoteWindow;
   private boolean isLogEmpty;
   private long firstProposalMs = Long.MAX_VALUE;
 
@@ -78,7 +79,8 @@ public final class Pacer {
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
     this.timing = Timing.derive(parameters);
-    this.minVoteWindow = Cost.computeRoundCost(committeeSize);
+    this.roundCost = Cost.computeRoundCost(committeeSize);
+    this.minVoteWindow = roundCost;
     this.maxOrderWindow = parameters.laneWindowBytes();
     this.votes =
         new DeliveryWindow(
@@ -107,7 +109,11 @@ public final class Pacer {
     long orderWindow =
         Math.min(
             maxOrderWindow,
-            Math.max(MIN_ORDER_VOTE_WINDOWS * minVoteWindow, order.getWindow(minOrderRate)));
+            Math.max(
+                MIN_ORDER_VOTE_WINDOWS * minVoteWindow,
+                Math.max(
+                    order.getWindow(minOrderRate),
+                    order.getWindow(0) + order.computeStallCost(timing.roundTripMs(), nowMs))));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if ((!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
@@ -174,6 +180,7 @@ public final class Pacer {
         && nowMs - proposedMs > LATE_COMMIT_TIMEOUT_SHARE * timing.laneTimeoutMs()) {
       proposalTimesMs.clear();
       votes.scaleRate(LATE_COMMIT_RATE_FACTOR);
+      minVoteWindow = Math.max(roundCost / 4, (long) (LATE_COMMIT_RATE_FACTOR * minVoteWindow));
     }
   }
 

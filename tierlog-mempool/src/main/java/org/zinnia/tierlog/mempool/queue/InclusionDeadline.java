@@ -30,7 +30,7 @@ final class InclusionDeadline {
   /**
    * The leader's window may be full from this share on, since some batches are still in transit.
    */
-  private static final double FULL_WINDOW_SHARE = 0.75;
+  private static final double FULL_WINDOW_SHARE = 0.5;
 
   private final StepClock clock;
   private final Outbox outbox;
