@@ -34,6 +34,17 @@ trip of 140 ms, one seed, the lag in blocks 3 s and 7 s after a restart was:
 
 Longer answers would overflow a peer's send queue of 16 MiB. A request names the last batch held, which the previous answer supplies, so
 pipelining seemed to need state in the source. It does not: the next request names the first batch of the current answer, and how many bytes to skip after it.
+
+The [egress scheduler](egress.md) then slowed the start of a replay: a source's estimate of its upload begins at its live rate, and grows by a quarter in each round trip.
+Each change of source paid for that again. A long answer now has three timeouts, and the lane keeps its source when a target is reached.
+The lag in blocks after a restart, for two seeds:
+
+| Lane's rate | 1 s | 3 s | 7 s | 11 s |
+|---|---|---|---|---|
+| 24 MB/s | 113, 113 | 130, 141 | 22, 175 | 2, 94 |
+| 48 MB/s | 97, 67 | 74, 73 | 58, 63 | 21, 31 |
+
+So the lag can still grow for 7 s before it falls.
 Tests: `CatchUpLoadTest.replayGainsOnTheLogWithoutNearPeers` and `replayGainsOnTheTargetLoadInOneLaneWithoutNearPeers`.
 
 ## Each installed snapshot added a span for good

@@ -42,3 +42,9 @@ not get its checkpoint. The writer now starts a new generation every half period
 A replacement already voted and served after its snapshot, but `/readyz` was the only check with a fresh commit, so a backfill of weeks also held up rolling restarts. Making `/readyz` pass early
 would have let existing scripts wipe the next disk too soon. It keeps its meaning, and `/readyz?exclude=history` is new. Backfilling the newest blocks first was not built: their runs and outcomes
 need the state below them, which no peer keeps without a retention period.
+
+## Alias heights stay
+
+Batches are already fetched by hash. Fetching blocks that way too would remove the alias heights of the sweep. But a block whose certificate and successor are lost on every
+replica has no surviving hash: only its leaf in the log's tree still proves its runs, and an alias height names that leaf. For the same blocks, one replica's copy must reach
+the others before its disk is replaced, which an offline tool does not ensure. Both changes were rejected on paper.
