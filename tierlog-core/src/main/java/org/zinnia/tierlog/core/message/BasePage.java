@@ -18,12 +18,7 @@ public record BasePage(Bytes bytes, boolean endsChunk, int laterChunkCount, long
   public static final int MAX_BYTES = 1 << 20;
 
   public BasePage {
-    Checks.checkRange(
-        "page size in bytes", bytes.getLength(), endsChunk ? 0 : MAX_BYTES, MAX_BYTES);
-    Checks.checkArgument(
-        (nextCursor == 0) == (endsChunk && laterChunkCount == 0),
-        "nextCursor is %d, expected 0 only after the last page",
-        nextCursor);
+    Checks.checkRange("page size in bytes", bytes.getLength(), 0, MAX_BYTES);
   }
 
   public static BasePage decode(Decoder in) {

@@ -161,8 +161,8 @@ class ArchiveImportTest {
   @ParameterizedTest(name = "index={0}")
   @ValueSource(ints = {5, 25, 45})
   void restoresSeveralRangesOfANewDisk(int index) {
-// The block against which items are proven must lie above the lost ranges.
-cluster.extendHistory();
+    // The block against which items are proven must lie above the lost ranges.
+    cluster.extendHistory();
     Map<RepairCluster.Item, Object> expected = cluster.readItems(source);
     cluster.loseSegmentEverywhere(index + 20);
     cluster.loseSegmentEverywhere(index);

@@ -93,9 +93,10 @@ class LostBlockTest {
   /** Bug 9: nothing told an operator whose disks still held the last copy of an item. */
   @Test
   void listsAMemberAsASourceUntilItHasEveryItemOfThatMember() {
-    RepairCluster cluster = new RepairCluster(7); loseEverywhere(cluster, /* isWholeSegment= */ true);
-// Segments end at different records on each replica, so each has lost different items.
-Map<Item, Object> expected = cluster.readItems(cluster.machines.get(1));
+    RepairCluster cluster = new RepairCluster(7);
+    loseEverywhere(cluster, /* isWholeSegment= */ true);
+    // Segments end at different records on each replica, so each has lost different items.
+    Map<Item, Object> expected = cluster.readItems(cluster.machines.get(1));
     Machine wiped = cluster.machines.getFirst();
     cluster.restrictSourcesTo(cluster.machines.get(1));
 
