@@ -29,6 +29,8 @@ certificate from that proposal, so governance now removes such an observer. And 
 - **An id names one site for the length of a call.** With a paused primary, `observer promote` took 1.6 s longer. Its download of boundaries learned of the switch, and sent its next request to the standby's id, which by then was the paused site.
 - **A feed is a background transfer.** For a while it used the egress scheduler's lowest class, whose estimate of the upload starts at 2 MB/s. In a simulation at 48 MB/s an observer got about 3 MB/s, left each source before
   its estimate had grown, and ended with a snapshot. A standby would have done the same just when its primary had failed. A feed now has a stated budget instead, and an observer 80 ms from its source stays within about half a second of the log.
+- **Some voter that does not lead is always left.** That holds for an observer, but a promoted standby that still lacks its boundary is itself one of the voters. With one of four down and the other two leading, it got no
+  batches, and the log waited for it for good. Leaders now serve a member that the latest boundary has promoted.
 
 ## Numbers
 

@@ -102,7 +102,8 @@ public final class FeedServer {
       return false;
     }
 
-    if (isLeading && isForeign(peer)) {
+    // The quorum may need a new voter, and all other live voters may be leaders.
+    if (isLeading && isForeign(peer) && !isNewVoter(peer)) {
       network.send(peer, new PeerMessage.Sync(new SyncMessage.BatchesEnd(request)));
     } else {
       addRead(peer, () -> reader.sendBackfillBatches(peer, request));
