@@ -56,6 +56,15 @@ public final class BaseDownload {
 
   /** Throws {@link IllegalArgumentException} or {@link DecodeException} for an invalid page. */
   public void addPage(BasePage page) throws DecodeException {
+    Checks.checkArgument(
+        page.endsChunk() || page.bytes().getLength() == BasePage.MAX_BYTES,
+        "a page inside a chunk has %d bytes, expected %d",
+        page.bytes().getLength(),
+        BasePage.MAX_BYTES);
+    Checks.checkArgument(
+        (page.nextCursor() == 0) == (page.endsChunk() && page.laterChunkCount() == 0),
+        "nextCursor is %d, expected 0 only after the last page",
+        page.nextCursor());
     Bytes bytes = chunk.writeFixedBytes(page.bytes()).toBytes();
     Checks.checkRange("chunk size in bytes", bytes.getLength(), 1, StateTransfer.MAX_CHUNK_BYTES);
     Checks.checkRange("chunk count", chunkCount + 1L, 1, StateTransfer.MAX_CHUNKS);
