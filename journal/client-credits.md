@@ -48,9 +48,13 @@ Tier 2's leader is replaced only after 1.4 s in seed 1.
 
 ## Results
 
+On real processes (8 replicas on four cores, 1,000/s, one run), pausing the busiest member's replica gave a longest wait of 0.88 s.
+
 The same simulations, as the worst second's p99: `censor:even` 1.7, 2.2 and 2.6 s; `twin:even` 2.8, 3.5 and 1.9 s; `pause:even` 1.3, 1.5 and 1.4 s; `pause:leaders` 1.1 to 1.2 s.
 
 ## Limits
 
 - A fault that delays everybody by half a timeout, before candidates report it, makes most clients hedge once: 24 of 28 with throttled leaders. Uploads doubled for two seconds.
 - While candidates report an overload, a liar that gives one result in every two timeouts keeps its client.
+- Overloads still cause an occasional failover: 6, 1 and 0 in three runs of `overload/links-20`, and 2 and 1 in `overload/disks`. Only the run with none was traced. It had 26 hedges in 100 s, and half of the
+  first ones went to the quiet member's replica, which reports no overload because none of its own members is throttled. Each hedge is a chance of a move. Next to try: let every replica learn that a lane's leader throttles anybody.
