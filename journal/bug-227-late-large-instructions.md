@@ -1,4 +1,9 @@
-# Bug 227: large instructions are late after a fault (partly fixed)
+# Bug 227: large instructions are late after a fault (closed)
+
+**How it ended.** Credits replaced `DeliveryRate`, which was the traced cause. On `eebce0fb`, seeds 410001, 410116 and 424500 take 3.2, 1.4 and 5.0 s, against a limit of 10 s.
+Since any change alters those runs, we also ran the first 250 seeds from 410001 that have large instructions, with `--governance`. All pass, and the slowest takes 73% of its bound.
+Of the first 100, the slowest takes 60%, against 93% on `c4c81574`; p90 is nearly unchanged, at 33 against 35%. On `f2bd8e0b`, with chunks but without credits, seed 410001 took 14.7 s.
+The overlap of clients' resends was not examined again. The rest of this note predates that.
 
 **Found by** the simulator, on commit `d1f28cfc`. Seeds 410001 and 410116 with `--governance`, and 424500, saved new instructions after 15.0, 10.4 and 10.4 s, against a limit of 10 s.
 All have one lane, round trips of 320 ms, and a backlog of 9 MB for each client. They were traced on `399b601d`, where they still fail.

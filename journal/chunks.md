@@ -19,6 +19,16 @@ on the leader's unproven word.
 Simulated with 8 members, 100 Mbit/s and 3.2 MB/s, the others' p99 is 474 ms without large instructions and 504 to 516 ms with them
 (`SlowLinkTest`, seed 1). The large instruction itself takes 1.1 to 1.2 s.
 
+On real processes, `0975f69a` alternated three times with `f2bd8e0b`, which also has other changes to the commit path and the client. Seeds 1 to 3 of
+`bench stress traffic/large-instructions` ran side by side, each on 8 cores of an AMD EPYC virtual machine:
+
+| Nine runs each | Others' p99, ms | Normal p99, ms | Honest leaders deposed | Failovers |
+|---|---|---|---|---|
+| `0975f69a` | 987 to 2,497 | 635 to 893 | 4 | 5 |
+| `f2bd8e0b` | 576 to 963 | 682 to 15,458 | 0 | 0 |
+
+The later build's normal p99 was above 1.5 s in the two rounds in which the host withheld the most CPU. It is measured just after the warm-up, so this is probably a backlog of the cold start; it was not traced.
+
 A first draft named each bundle by a hash, so that a fetch could resume. A lying leader could then have refilled that buffer with wrong bytes for ever. The request now
 carries the hash of the prefix that it holds, and the peer that has the true bytes decides. Pulled chunks need no identifier and no signature.
 

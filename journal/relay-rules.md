@@ -57,6 +57,9 @@ Lanes now share which peers were silent, a retry within the region has a third o
 Together these cut the worst second from 7,439 and 2,311 ms to 2,693 and 1,951 ms, and duplicates on 7 Mbit/s from 15 to 10%. A variant with only the first two removed the
 long series of requests, but left the worst second of a shorter run at 3.3 s.
 
+With 300 members (seed 1, 6 s of lies) the worst second fell from 7.2 to 3.6 s, and is 2.8 s for `withhold_data:packed`. Those runs still deposed one and five honest leaders of tier 2,
+which was not traced. A paused third gave 2.4 s there, and 5.4 s with 120 members on the global network, both with at most 1% of the bytes fetched.
+
 ## What failed
 
 - **One `PeerSelector` for all lanes,** so that a silent peer is found once. All lanes then asked the same peer at once, and exhausted its serving budget together.
