@@ -37,6 +37,7 @@ import org.zinnia.tierlog.storage.StoreOptions;
  * does a broken invariant, or an honest replica that no longer commits.
  */
 final class FuzzRun {
+  private static final long RETENTION_S = 3;
   private static final int STEP_MS = 1500;
   private static final int TIMEOUT_MS = 120_000;
   private static final int STORED_STATE_HEIGHT = 540;
@@ -48,7 +49,8 @@ final class FuzzRun {
     NEW_MEMBERS,
     DAMAGED_LOGS,
     RECOVERY_PLAN,
-    OBSERVERS
+    OBSERVERS,
+    PRUNED_LOGS
   }
 
   private record Shape(int memberCount, int committeeCount, int liarCount) {}
@@ -83,6 +85,9 @@ final class FuzzRun {
       spec = spec.withEpochDurationMs(8L * spec.parameters().blockTimeoutMs());
     }
 
+    if (getEvent() == Event.PRUNED_LOGS) {
+      spec = spec.withParameters(spec.parameters().withRetentionS(RETENTION_S));
+    }
     Epoch epoch = Epoch.createFirst(SimulatedKeys.createGenesis(spec, seed), SimulatedKeys.CRYPTO);
     // The first leaders of a lane, or of tier 2.
     ValidatorSet validators =
@@ -144,6 +149,7 @@ final class FuzzRun {
     runStep();
     switch (getEvent()) {
       case OBSERVERS -> promoteStandby();
+      case PRUNED_LOGS -> emptyDiskAfterPruning();
       case RESTARTS -> restartReplicas();
       case EMPTY_DISK -> emptyDisk();
       case NEW_MEMBERS -> addMembers();
@@ -184,6 +190,24 @@ final class FuzzRun {
           return standby.getStatus().isActive();
         });
     runStep();
+  }
+
+  /** The empty disk then fetches the state at the horizon, in pages. */
+  private void emptyDiskAfterPruning() {
+    fuzzer.setEnabled(false);
+    waitUntil(
+        "the replicas have pruned history",
+        () ->
+            cluster.getMachines().stream()
+                .allMatch(machine -> machine.getLog().getHorizonHeight() > 0));
+    fuzzer.setEnabled(true);
+
+    emptyDisk();
+    waitUntil(
+        "the empty disk has a horizon",
+        () ->
+            cluster.getHonestMachines().stream()
+                .allMatch(machine -> machine.getLog().getHorizonHeight() > 0));
   }
 
   private void emptyDisk() {

@@ -197,6 +197,10 @@ public final class SimulatedNetwork {
     for (int nodeId : members) {
       // Exchanging the ids of two sites is its own inverse.
       int member = known.getNodeId(nodeId);
+      if (member == from.getSiteId() && !from.isHonest()) {
+        // A liar's delayed message may name the id that a site switch has since given to it.
+        continue;
+      }
       Checks.checkState(
           member != from.getSiteId(), "a replica sends to itself through the network");
       for (Machine to : Objects.requireNonNull(machinesByMember.get(member), "unknown receiver")) {
