@@ -46,9 +46,9 @@ measure_promotions() {
   start_lab --members 4 --standbys 3
   jq -n '["crash", "pause", "isolate"] | to_entries | map(
     {at_s: (10 + 15 * .key), action: .value, selector: "members:\(.key)", duration_s: 10})' \
-    >"$LAB/faults.json"
+    >"$LAB/schedule.json"
   run_client bench --lab "$LAB" --rate "$RATE" --duration-s 60 --readers 2 --json \
-    --faults "$LAB/faults.json" --history "$LAB/history.jsonl" \
+    --faults "$LAB/schedule.json" --history "$LAB/history.jsonl" \
     >"$LAB/result.json" 2>"$LAB/bench.log" &
   bench_pid=$!
 
