@@ -67,3 +67,9 @@ members, 0.96 s at 120, 1.18 s at 300, and 0.91 s in one run of 28 real replicas
 - Committees are known only at the boundary, so their connections open then. The simulator starts with all connections open, and 28 replicas
   have most of them, so **neither figure shows that cost**. Drawing committees from the previous epoch's seed would remove it, but changes every verifier.
   Within an epoch, replicas now dial each lane's next leader in advance. That gain was not measured.
+
+## Real processes
+
+One run each of `bench stress` on `74a7b979`, before the credits, with 28 replicas on 32 cores. No baseline ran beside them. The worst second was 1.7 s with paused
+leaders, 2.8 s with throttled ones and 2.9 s against twins. The backlog of a split took 4.1 s. Runs of `318631ba` with a paused third, killed leaders and packed censors
+had worst seconds of 17.8, 6.1 and 10.1 s. They are void, since the host withheld 730 to 1,800 CPU seconds from each, and must be repeated. All runs saved every instruction.

@@ -29,3 +29,8 @@ benchmark, but gives up the optimising compiler for the life of the process, and
 - **A restarted validator's timer lasts three times as long, for eight timeouts.** Cold validators had deposed three or four lane leaders in a row, and nearly nothing was saved for 4 s.
   One replica's log showed 8 to 11 changes of leader after a cut before, at 20,000/s, and 4 or 5 after, at 10,000/s. Two of them are the resignations.
   The cost is that a liar that leads right after a power cut holds out for 2.1 s instead of 0.7.
+
+## Result
+
+**The 5 s is still missed.** In one run of `318631ba` with 28 replicas on 32 cores at 10,000/s, the longest wait was 10.4 s after a power cut and 3.4 s after a split. `2df30fc` had
+8.8 to 10.0 s and 2.3 s in earlier runs, so neither change shows a gain there, and the split may have become slower. The run used 16 cores on average. Separate machines were not measured.
