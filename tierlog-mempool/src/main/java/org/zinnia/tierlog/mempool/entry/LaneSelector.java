@@ -106,7 +106,7 @@ final class LaneSelector {
         Math.min(
             MAX_USUAL_LATENCY * targetDelayMs,
             sampleTimesMs.keySet().stream()
-                .mapToLong(peers::getLatencyMs)
+                .mapToLong(lane -> getLatencyMs(lanes.get(lane)))
                 .min()
                 .orElse(targetDelayMs / 2));
 
@@ -216,9 +216,10 @@ final class LaneSelector {
         && !peers.hasFailed(lane.getIndex(), clock.getNowMs());
   }
 
-  private long getLatencyMs(Lane lane) {
+  /** A replica with little traffic has old samples, so the log's present delay is a lower bound. */
+ private long getLatencyMs(Lane lane) {
     return sampleTimesMs.containsKey(lane.getIndex())
-        ? peers.getLatencyMs(lane.getIndex())
+        ? Math.max(peers.getLatencyMs(lane.getIndex()), load.getOrderDelayMs())
         : usualLatencyMs;
   }
 

@@ -51,7 +51,7 @@ public final class Pacer {
   private static final double LATE_COMMIT_TIMEOUT_SHARE = 0.85;
   private static final double LATE_COMMIT_RATE_FACTOR = 0.8;
 
-  /** Each batch costs a round of messages, so a leader waits for this part of its vote window. */
+  /** Each batch costs a round of messages, so a leader waits for this part of a window. */
   private static final int MIN_ROOM_DIVISOR = 4;
 
   private final LoadMeter load;
@@ -116,7 +116,7 @@ public final class Pacer {
                     order.getWindow(0) + order.computeStallCost(timing.roundTripMs(), nowMs))));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
-    if ((!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
+    if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR) || (!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
         || votes.isDraining()
         || order.isDraining()) {
       return 0;
