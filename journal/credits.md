@@ -37,6 +37,7 @@ changed during this work, so only figures in one row compare.
 
 | Tried and not kept | Why |
 |---|---|
+| Leaving tier 2's stalls out of the order rate | 100 members short of CPU saved 15 to 18 MB/s instead of 14 to 16, but the fair p99 rose to 2.0 to 2.4 s, and long delays looked like stalls |
 | A timeout vote once more than f entry replicas keep escalating | Only busy members are late, so it never fired. Sending through a validator did help |
 | A window up to the commit instead of the certificate | 7 correct leaders deposed at 100 Mbit/s, against none |
 | A vote horizon a fifth longer | 2 to 6% more goodput at 100 Mbit/s, but up to 11 leaders deposed at 20 Mbit/s |
