@@ -29,10 +29,11 @@ changed during this work, so only figures in one row compare.
 | A longer timeout for any bundle that had waited for credit | A censored member waited 7.9 s | Only a grant extends it |
 | A timeout on progress only | A leader that admitted a bundle each 358 ms kept its streams | Both the age and the progress count |
 | Rate samples over at least a quarter of the horizon | With quick votes the rate stopped at 0.9 MB/s, and all streams left the lane | Over at least one interval |
-| "Congested" from 55% of the order windows | Normal load showed 52% and an overload 47 to 56%, because batches in transit are invisible | 85%, which only a stall or a real queue reaches. Grants carry the signal |
+| "Congested" from 55% of the order windows | Normal load showed 52% and an overload 47 to 56%, because batches in transit are invisible | 70%, which only a stall or a real queue reaches. Grants carry the signal |
 | Moves whenever a lane throttled | p99 without faults rose from 0.74 to 0.91 s | Only while bundles wait for credit |
 | Each new leader restarted the timeouts | A corrupted committee that changed views held a stream for 20 s | The second change moves the stream |
 | A new leader with the full reserve of an overloaded lane | Six leader changes in a row | It starts with 60% |
+| A fixed order window during a pause of tier 2 | 100 members short of CPU saved 13.1 and 13.6 MB/s | It grows during the stall: 15.0 and 16.5 MB/s, with a longer horizon too |
 | A reserve that followed the falling load | 9 to 12 s against `delay_to_deadlines` | It keeps the earlier load, and lasts longer: 2.2 to 2.8 s |
 
 | Tried and not kept | Why |
@@ -47,7 +48,7 @@ changed during this work, so only figures in one row compare.
 
 ## Real processes
 
-`bench stress` on a 32-core AMD EPYC virtual machine, shortly before the last change of the reserve. These runs did not alternate with the baseline,
+`bench stress` on a 32-core AMD EPYC virtual machine, before the last changes of the reserve, the order horizon and the weights. These runs did not alternate with the baseline,
 whose figures are those of [its own runs](stress-baseline.md). Every instruction was saved, and no run violated P1 to P3.
 
 | Case, seed | Goodput, /s | Quiet p99, ms | Correct leaders deposed | Baseline |
@@ -69,6 +70,7 @@ The host withheld 123 CPU seconds during the runs of the links and disks with se
 
 ## Open
 
+- [Bug 530](bug-530-overload-margins.md): three simulated overloads narrowly miss their targets.
 - A leader that serves only demands is not replaced. Sound evidence needs a validator that forwards a whole stream and measures its rate.
 - A saturated leader's round is close to the view timer, so a sudden loss of a third of its upload still deposes it.
 - A lane that throttles a backlog on all lanes is not balanced by age: a busy member's stream on the slowest lane drains last.

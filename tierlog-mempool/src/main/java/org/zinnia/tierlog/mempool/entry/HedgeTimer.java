@@ -87,8 +87,7 @@ final class HedgeTimer {
     }
     // The bundle waits for its member's earlier ones, but a fair queue gives each stream a turn.
     long unservedMs =
-        isRecovering() ? 0
-            : Math.min(elapsedMs, stream.getUnservedMs(clock.getNowMs()));
+        isRecovering() ? 0 : Math.min(elapsedMs, stream.getUnservedMs(clock.getNowMs()));
     long turnCost = sender.computeTurnCost(stream.getLane(), stream.getId().member());
     return Math.max(
         elapsedMs / (baseMs + computeQueueingMs(stream, stream.getQueuedCost(), isThrottled)),

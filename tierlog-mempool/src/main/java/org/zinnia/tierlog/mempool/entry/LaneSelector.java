@@ -217,7 +217,7 @@ final class LaneSelector {
   }
 
   /** A replica with little traffic has old samples, so the log's present delay is a lower bound. */
- private long getLatencyMs(Lane lane) {
+  private long getLatencyMs(Lane lane) {
     return sampleTimesMs.containsKey(lane.getIndex())
         ? Math.max(peers.getLatencyMs(lane.getIndex()), load.getOrderDelayMs())
         : usualLatencyMs;

@@ -33,7 +33,7 @@ public final class LoadMeter {
 
   private static final double GUARANTEED_WEIGHT_FACTOR = 4;
 
- /** A member that floods an otherwise idle log gains no more weight than this. */
+  /** A member that floods an otherwise idle log gains no more weight than this. */
   private static final double MAX_WEIGHT = 1.0 / 3;
 
   /** A member may save up two order windows of its equal share for a burst, and at least this. */
@@ -140,7 +140,7 @@ public final class LoadMeter {
 
     advanceTime(Math.clamp(gapMs, 1, timing.targetDelayMs() / 2));
     long blockCost = 0;
- long blockShareCost = 0;
+    long blockShareCost = 0;
     for (OrderedCost ordered : costs) {
       long cost = ordered.cost();
       MemberLoad load = getMemberLoad(ordered.member());
@@ -150,7 +150,7 @@ public final class LoadMeter {
       // A restored block may be of an epoch with other lanes.
       recentLaneCosts[Math.floorMod(ordered.lane(), recentLaneCosts.length)] += cost;
       blockCost += cost;
- blockShareCost += Cost.computeShareCost(cost);
+      blockShareCost += Cost.computeShareCost(cost);
     }
     recentCost += blockCost;
     usualCost += blockCost;
@@ -222,13 +222,15 @@ public final class LoadMeter {
 
   /**
    * Returns the weight of the member's next bundle in a leader's fair queue, if that brings its
-   * unordered bundles to {@code cost}. Within an equal share of the log, it suffices to get four times
-   * that share from a single lane. Beyond, it is the member's usual share. A backlog grows in
+   * unordered bundles to {@code cost}. Within an equal share of the log, it suffices to get four
+   * times that share from a single lane. Beyond, it is the member's usual share. A backlog grows in
    * proportion to that, so all backlogs drain in the same time, as if the oldest work went first.
    */
   public double getQueueWeight(int member, long cost) {
     double guaranteedWeight =
-        getMemberLoad(member).shareBalance >= cost ? GUARANTEED_WEIGHT_FACTOR * recentLaneCosts.length / memberCount : 0;
+        getMemberLoad(member).shareBalance >= cost
+            ? GUARANTEED_WEIGHT_FACTOR * recentLaneCosts.length / memberCount
+            : 0;
     return Math.max(guaranteedWeight, getUsualWeight(member));
   }
 

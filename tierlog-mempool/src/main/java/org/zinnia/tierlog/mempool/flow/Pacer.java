@@ -116,7 +116,8 @@ public final class Pacer {
                     order.getWindow(0) + order.computeStallCost(timing.roundTripMs(), nowMs))));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
-    if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR) || (!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
+    if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
+        || (!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
         || votes.isDraining()
         || order.isDraining()) {
       return 0;

@@ -55,14 +55,14 @@ final class CreditGrants {
   }
 
   /** Tells a second entry replica of {@code member} why its copies wait, but grants it nothing. */
- void onThrottledCopy(int entryReplica, int member) {
- Request request = requestsByMember.get(member);
- if (request == null || request.entryReplica != entryReplica) {
- outbox.send(entryReplica, new PeerMessage.CreditGrant(engine, member, 0, true));
- }
- }
+  void onThrottledCopy(int entryReplica, int member) {
+    Request request = requestsByMember.get(member);
+    if (request == null || request.entryReplica != entryReplica) {
+      outbox.send(entryReplica, new PeerMessage.CreditGrant(engine, member, 0, true));
+    }
+  }
 
- /** Tells the throttled members that the backlog has ended, so that they hedge promptly again. */
+  /** Tells the throttled members that the backlog has ended, so that they hedge promptly again. */
   void endThrottling() {
     requestsByMember.forEach(
         (member, request) -> {

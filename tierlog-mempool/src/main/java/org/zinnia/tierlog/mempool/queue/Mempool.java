@@ -166,9 +166,9 @@ public final class Mempool {
       // A validator does not name the entry replica, which is usually the member's own.
       grants.onRequest(
           route == Route.MEMBER ? member : sender, member, pacer.getCreditPool(), isThrottling);
- } else if (route == Route.CREDIT_REQUEST && isThrottling) {
- grants.onThrottledCopy(sender, member);
- }
+    } else if (route == Route.CREDIT_REQUEST && isThrottling) {
+      grants.onThrottledCopy(sender, member);
+    }
   }
 
   private void onOrdered(ProposalRef tip) {
