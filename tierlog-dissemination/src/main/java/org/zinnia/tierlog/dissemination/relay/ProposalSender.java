@@ -111,10 +111,7 @@ public final class ProposalSender {
     }
   }
 
-  /** Returns how long batches wait in the queues of this leader's relays. */
-  public int computeQueueDelayMs() {
-    return selector == null ? 0 : selector.computeQueueDelayMs();
-  }
+  
 
   public void onConnectionLost(int member) {
     if (selector != null && committee.contains(member)) {

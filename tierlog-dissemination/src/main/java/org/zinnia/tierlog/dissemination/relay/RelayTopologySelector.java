@@ -95,10 +95,7 @@ final class RelayTopologySelector {
     weights.onReport(slot, report.queueDelayMs(), clock.getNowMs());
   }
 
-  /** Returns the queue delay that weights do not remove. */
-  int computeQueueDelayMs() {
-    return weights.computeCommonDelayMs(clock.getNowMs());
-  }
+  
 
   List<Integer> listWeights() {
     return weights.listWeights();
