@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.ordering;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntSupplier;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.SyncQueue;
 import org.zinnia.tierlog.dissemination.lane.BatchPublisher;
+import org.zinnia.tierlog.dissemination.lane.BundlePool;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneVoter;
@@ -19,6 +21,7 @@ import org.zinnia.tierlog.mempool.queue.Mempool;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -35,6 +38,13 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   private final IntSupplier topLayerLeader;
   private final Engine engine;
+  private final BundlePool pool;
+
+  /** Accepted proposals that name a bundle which has not arrived. */
+  private final List<PeerMessage.DigestProposal> unresolved = new ArrayList<>();
+
+  /** The last view in which this replica has queued the pool as its leader. */
+  private @Nullable View inheritedView;
 
   /**
    * The body of this leader's last proposal, which is the only one that the engine sends or
@@ -58,6 +68,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     ValidatorSet committee = lane.getCommittee();
     this.outbox = services.outbox();
     this.lane = lane;
+    this.pool = new BundlePool(2L * parameters.laneWindowBytes());
     this.mempool = mempool;
     this.publisher = publisher;
 
@@ -84,6 +95,13 @@ public final class LaneValidator extends TierHost implements LaneVoter {
         publisher.onEngineMessage(sender, other);
         engine.onMessage(sender, other);
       }
+      case PeerMessage.DigestProposal proposal -> {
+        if (acceptProposal(sender, proposal.header())) {
+          unresolved.add(proposal);
+        }
+      }
+      case PeerMessage.BundleForward forward when forward.entryReplica() >= 0 ->
+          onBroadcastBundle(forward, bundles.getFirst());
       case PeerMessage.BundleForward forward -> {
         mempool.setView(engine.getView(), engine.getLeader());
         mempool.offerBundle(sender, forward.route(), bundles.getFirst());
@@ -92,6 +110,39 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       case PeerMessage.RelayReport report -> publisher.onRelayReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
+  }
+
+  private void onBroadcastBundle(PeerMessage.BundleForward forward, VerifiedBundle bundle) {
+    pool.addBundle(bundle);
+    if (forward.needsSpreading()) {
+      spreadBundle(forward.route(), forward.entryReplica(), bundle);
+    }
+    if (engine.getLeader() == outbox.getSelf()) {
+      mempool.setView(engine.getView(), engine.getLeader());
+      mempool.offerBundle(forward.entryReplica(), forward.route(), bundle);
+    }
+  }
+
+  private void spreadBundle(
+      PeerMessage.BundleForward.Route route, int entryReplica, VerifiedBundle bundle) {
+    ValidatorSet committee = lane.getCommittee();
+    outbox.multicast(
+        committee.getMembers().stream().filter(member -> member != outbox.getSelf()).toList(),
+        new PeerMessage.BundleForward(
+            committee.getEngine(), route, bundle.getBundle(), entryReplica, false));
+  }
+
+  /** Returns whether nothing remains to be done for {@code message}. */
+  private boolean resolveProposal(PeerMessage.DigestProposal message) {
+    Proposal proposal = message.header().proposal();
+    if (lane.getChain().hasReached(proposal.getRef())) {
+      return true;
+    }
+    BatchBody body = pool.findBody(message.digests());
+    if (body != null && body.getBatch().equals(proposal.getBatch())) {
+      publisher.addResolvedBatch(lane.getCommittee().getLeader(proposal.getView()), proposal, body);
+    }
+    return body != null;
   }
 
   @Override
@@ -117,11 +168,15 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public void onOrdered(QuorumCertificate certificate) {
     engine.onVerifiedCertificate(certificate);
+    if (unresolved.isEmpty()) {
+      pool.removeBundles(mempool::isOrdered);
+    }
     reportCommitted(certificate.getCommitted());
   }
 
   @Override
   public void poll() {
+    unresolved.removeIf(this::resolveProposal);
     QuorumCertificate commit = engine.getHighestCommit();
     if (commit != null) {
       reportCommitted(commit.getCommitted());
@@ -164,14 +219,22 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       return isRequired ? createEmptyPayload(parent) : null;
     }
     mempool.setView(engine.getView(), engine.getLeader());
-    BatchBody body =
-        publisher.selectBody(
-            engine.getView(), parent.height() + 1, () -> mempool.takeBatch(parent));
+    if (!engine.getView().equals(inheritedView)) {
+      inheritedView = engine.getView();
+      mempool.inheritBundles(parent, pool.getBundles());
+    }
+    BatchBody body = mempool.takeBatch(parent);
     if (body == null) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
     mempool.onProposed(parent.height() + 1, body, publisher.getChunkedBytes(body));
     proposedBody = body;
+    // A demand or a hedge's copy has reached only the leader.
+    for (VerifiedBundle bundle : body.getBundles()) {
+      if (pool.addBundle(bundle)) {
+        spreadBundle(PeerMessage.BundleForward.Route.ENTRY, outbox.getSelf(), bundle);
+      }
+    }
     return proposedBody.getBatch();
   }
 

@@ -102,6 +102,19 @@ public sealed interface PeerMessage extends Encodable {
     }
   }
 
+  /** A lane's proposal, whose bundles the entry replicas have sent to the committee themselves. */
+  record DigestProposal(EngineMessage.Propose header, List<Hash> digests) implements Scoped {
+    @Override
+    public EngineId engine() {
+      return header.getEngine();
+    }
+
+    @Override
+    public TrafficClass getTrafficClass() {
+      return TrafficClass.BULK;
+    }
+  }
+
   /** A range of a large bundle, which a later {@link BatchDelivery} omits. */
   sealed interface Chunk extends Scoped {
     /** Returns the offset of {@link #bytes} in the bundle's encoding. */
@@ -427,7 +440,16 @@ public sealed interface PeerMessage extends Encodable {
   record DirectRouteRequest(EngineId engine) implements Scoped {}
 
   /** A client's bundle on its way to a lane leader. */
-  record BundleForward(EngineId engine, Route route, Bundle bundle) implements Scoped {
+  record BundleForward(
+      EngineId engine, Route route, Bundle bundle, int entryReplica, boolean needsSpreading)
+      implements Scoped {
+    /** The {@code entryReplica} of a bundle that is not sent to the whole committee. */
+    public static final int NOT_BROADCAST = -1;
+
+    public BundleForward(EngineId engine, Route route, Bundle bundle) {
+      this(engine, route, bundle, NOT_BROADCAST, false);
+    }
+
     /** What the sender expects of a committee member that is not the leader. */
     public enum Route {
       /** From the entry replica: pass it to the leader. */

@@ -65,6 +65,7 @@ public final class PeerMessageCodec {
   private static final int RELAY_REPORT = 23;
   private static final int PUSHED_CHUNK = 55;
   private static final int PULLED_CHUNK = 56;
+  private static final int DIGEST_PROPOSAL = 58;
   private static final int RELAY_SUBSCRIPTION = 57;
   private static final int PROMOTION_REQUEST = 40;
   private static final int MEMBER_RECORD_REPORT = 60;
@@ -120,6 +121,11 @@ public final class PeerMessageCodec {
           out.writeByte(RELAY_PAUSE).write(m.engine()).writeBoolean(m.isPaused());
       case PeerMessage.RelaySubscription m ->
           out.writeByte(RELAY_SUBSCRIPTION).write(m.engine()).writeBoolean(m.isActive());
+      case PeerMessage.DigestProposal m ->
+          out.writeByte(DIGEST_PROPOSAL)
+              .write(m.header().proposal())
+              .writeOptional(m.header().viewCertificate())
+              .writeList(m.digests());
       case PeerMessage.PushedChunk m -> m.encodeFields(out.writeByte(PUSHED_CHUNK));
       case PeerMessage.PulledChunk m ->
           out.writeByte(PULLED_CHUNK).write(m.engine()).writeInt(m.offset()).writeBytes(m.bytes());
@@ -166,7 +172,9 @@ public final class PeerMessageCodec {
           out.writeByte(BUNDLE_FORWARD)
               .write(m.engine())
               .writeByte(encodeRoute(m.route()))
-              .write(m.bundle());
+              .write(m.bundle())
+              .writeInt(m.entryReplica())
+              .writeBoolean(m.needsSpreading());
       case PeerMessage.CreditGrant m ->
           out.writeByte(CREDIT_GRANT)
               .write(m.engine())
@@ -218,6 +226,11 @@ public final class PeerMessageCodec {
       case RELAY_PAUSE -> new PeerMessage.RelayPause(EngineId.decode(in), in.readBoolean());
       case RELAY_SUBSCRIPTION ->
           new PeerMessage.RelaySubscription(EngineId.decode(in), in.readBoolean());
+      case DIGEST_PROPOSAL ->
+          new PeerMessage.DigestProposal(
+              new EngineMessage.Propose(
+                  Proposal.decode(in), in.readOptional(ViewCertificate::decode)),
+              in.readList(Limits.MAX_BATCH_BUNDLES, Hash::decode));
       case PUSHED_CHUNK -> PeerMessage.PushedChunk.decodeFields(in);
       case PULLED_CHUNK ->
           new PeerMessage.PulledChunk(
@@ -252,7 +265,12 @@ public final class PeerMessageCodec {
       case GROUP_REPORT -> GroupMessageCodec.readReport(in);
       case DIRECT_ROUTE_REQUEST -> new PeerMessage.DirectRouteRequest(EngineId.decode(in));
       case BUNDLE_FORWARD ->
-          new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
+          new BundleForward(
+              EngineId.decode(in),
+              decodeRoute(in.readByte()),
+              Bundle.decode(in),
+              in.readInt(),
+              in.readBoolean());
       case CREDIT_GRANT ->
           new PeerMessage.CreditGrant(
               EngineId.decode(in), in.readInt(), in.readLong(), in.readBoolean());

@@ -55,6 +55,11 @@ public final class Outbox {
         members, new PeerMessage.BundleForward(lane, route, bundle.getBundle()), List.of(bundle));
   }
 
+  public void broadcastBundle(
+      Collection<Integer> members, PeerMessage.BundleForward message, VerifiedBundle bundle) {
+    deliver(members, message, List.of(bundle));
+  }
+
   public @Nullable Envelope takeLoopback() {
     return loopback.poll();
   }

@@ -107,7 +107,14 @@ public final class BatchPublisher {
         "the engine sends %s, expected %s",
         propose.proposal(),
         batch.proposal());
-    sender.sendProposal(members, propose, batch.createPush(propose.viewCertificate()));
+    sender.sendProposal(
+        members, propose, batch.bundles().stream().map(BundlePool::computeDigest).toList());
+  }
+
+  /** Stores a batch that was joined from the pool, and relays it whole to the other committees. */
+  public void addResolvedBatch(int leader, Proposal proposal, BatchBody body) {
+    receiver.addBatch(
+        new Arrival(leader, proposal, body.getEncoding(), body.getBundles(), false, 0));
   }
 
   /** Reports a batch that the lane's engine has accepted, which may therefore be relayed. */

@@ -43,6 +43,7 @@ public final class Lane {
   private boolean isSuspended;
   private View view;
   private int leader;
+  private List<Integer> relays = List.of();
   private boolean hasBatchOfView;
   private boolean hasNewViewSinceOrdered;
   private long orderedByteCount;
@@ -85,6 +86,15 @@ public final class Lane {
   /** Returns the highest view that this replica has seen proof of. */
   public View getView() {
     return view;
+  }
+
+  /** Returns the members that the latest relay topology counts on. */
+  public List<Integer> getRelays() {
+    return relays;
+  }
+
+  void setRelays(List<Integer> relays) {
+    this.relays = relays;
   }
 
   /** Returns the leader of that view. */

@@ -39,6 +39,7 @@ final class LaneRepair {
 
   private final BatchStore store;
   private final Timing timing;
+  private final boolean isVoter;
 
   private final Lane lane;
   private final LaneChain chain;
@@ -82,6 +83,7 @@ final class LaneRepair {
     this.assembler = assembler;
     this.clock = clock;
     this.store = store;
+    this.isVoter = lane.getCommittee().contains(outbox.getSelf());
 
     this.timing = epoch.getTiming();
 
@@ -236,18 +238,11 @@ final class LaneRepair {
             assembler.prepareResumption());
 
     // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
-    boolean asksLeader =
-        isForVote
-            && (isRelayBehind
-                || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
+    // The leader is the only replica that is known to hold every bundle of its proposal.
+    boolean asksLeader = isForVote;
     Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
     fetcher.sendRequest(
         asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
-  }
-
-  /** Leaves time for a vote and a commit vote of the most distant members. */
-  private int getHubTimeoutMs() {
-    return timing.roundTripMs() * 3 / 2;
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */
@@ -277,7 +272,7 @@ final class LaneRepair {
     lastFetched = batch.getRef();
     isOnOtherBranch |= batch.getHeight() <= request.held().height();
     if (!isDuplicate) {
-      isRelayBehind = true;
+      isRelayBehind = !isVoter;
       fetcher.onProgress(sender);
     } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= pushedHeight) {
       delay.onDuplicateBatch();

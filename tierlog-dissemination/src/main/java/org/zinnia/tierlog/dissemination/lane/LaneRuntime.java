@@ -75,6 +75,7 @@ final class LaneRuntime {
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
     this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler);
+    lane.setRelays(topologies.getLatestRelays());
     lane.addOrderListener(this::onOrdered);
   }
 
@@ -139,6 +140,7 @@ final class LaneRuntime {
       case PeerMessage.RelayTopology topology -> {
         topologies.addTopology(sender, topology);
         lane.followView(topologies.getLatestView());
+        lane.setRelays(topologies.getLatestRelays());
       }
       case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
       case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
@@ -188,6 +190,7 @@ final class LaneRuntime {
       voter.poll();
     }
     sources.poll(isCatchingUp);
+    lane.setRelays(topologies.getLatestRelays());
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
@@ -235,7 +238,10 @@ final class LaneRuntime {
     if (!delivery.pulled() && (sender == lane.getLeader() || topologies.isRelayParent(sender))) {
       boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
       sources.onParentPush(sender, !isNew && !isNewest);
-    } else if (isNew && isNeighbor.test(sender) && !environment.isCatchingUp().getAsBoolean()) {
+    } else if (isNew
+        && voter == null
+        && isNeighbor.test(sender)
+        && !environment.isCatchingUp().getAsBoolean()) {
       sources.onFirstDelivery(sender);
     }
   }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.dissemination.relay;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -67,9 +67,7 @@ public final class ProposalSender {
    * Sends this leader's proposal. A retransmitted large one is only a header: the rest is pulled.
    */
   public void sendProposal(
-      Collection<Integer> members,
-      EngineMessage.Propose message,
-      PeerMessage.BatchDelivery delivery) {
+      Collection<Integer> members, EngineMessage.Propose message, List<Hash> digests) {
     Proposal proposal = message.proposal();
     boolean isFirstCopy = !proposal.getRef().equals(lastSent);
     lastSent = proposal.getRef();
@@ -78,15 +76,7 @@ public final class ProposalSender {
     }
     RelayTopologyHistory.Route route = topologies.getRoute(proposal);
     relay.announceTopology(route, members);
-    List<Integer> bodyReceivers = new ArrayList<>();
-    List<Integer> headerReceivers = new ArrayList<>();
-    for (int member : members) {
-      boolean isSupplied = route.receivers().contains(member);
-      boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
-      (getsBody ? bodyReceivers : headerReceivers).add(member);
-    }
-    outbox.multicast(bodyReceivers, delivery);
-    outbox.multicast(headerReceivers, new PeerMessage.Agreement(message));
+    outbox.multicast(members, new PeerMessage.DigestProposal(message, digests));
   }
 
   /** Signs a chunk of this leader's, and sends it to the hubs. */
@@ -110,8 +100,6 @@ public final class ProposalSender {
       selector.onReport(sender, report);
     }
   }
-
-  
 
   public void onConnectionLost(int member) {
     if (selector != null && committee.contains(member)) {

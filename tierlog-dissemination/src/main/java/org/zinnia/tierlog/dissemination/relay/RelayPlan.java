@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.service.RegionGroups;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -25,7 +26,7 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
  */
 public final class RelayPlan {
   /** Up to this size, the leader supplies its whole committee. */
-  private static final int MAX_FLAT_SIZE = 8;
+  private static final int MAX_FLAT_SIZE = Limits.MAX_MEMBERS;
 
   /** A relay exceeds its share by this fraction of it, before a copy leaves the region. */
   private static final int REGIONAL_SLACK_DIVISOR = 10;

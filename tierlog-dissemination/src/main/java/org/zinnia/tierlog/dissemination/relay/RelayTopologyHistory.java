@@ -54,6 +54,10 @@ public final class RelayTopologyHistory {
     return routes.lastKey().view();
   }
 
+  public List<Integer> getLatestRelays() {
+    return getLatest().plan().getRelays();
+  }
+
   Route getLatest() {
     return routes.lastEntry().getValue();
   }

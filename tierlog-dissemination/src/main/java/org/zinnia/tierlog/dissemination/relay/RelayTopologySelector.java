@@ -95,8 +95,6 @@ final class RelayTopologySelector {
     weights.onReport(slot, report.queueDelayMs(), clock.getNowMs());
   }
 
-  
-
   List<Integer> listWeights() {
     return weights.listWeights();
   }

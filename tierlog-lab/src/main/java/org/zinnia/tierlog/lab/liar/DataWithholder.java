@@ -53,7 +53,14 @@ final class DataWithholder extends Behavior {
             members, new PeerMessage.Status(status.engine(), Limits.MAX_COUNTER, 0, lanes));
         context.reportDeviation(Deviation.FALSE_STATUS);
       }
+      case PeerMessage.BundleForward forward
+          when forward.entryReplica() >= 0 && forward.entryReplica() != context.getSelf() -> {
+        Set<Integer> served = findServedMembers(forward.engine());
+        multicastExcept(
+            members, member -> context.isHonest(member) && !served.contains(member), message);
+      }
       case PeerMessage.BatchDelivery _,
+          PeerMessage.DigestProposal _,
           PeerMessage.BatchResponseEnd _,
           PeerMessage.BlockResponse _,
           GroupBroadcast _,

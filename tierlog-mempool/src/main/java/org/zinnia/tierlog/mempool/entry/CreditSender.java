@@ -35,6 +35,7 @@ final class CreditSender {
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final PendingStreams streams;
+  private final BundleBroadcaster broadcaster;
   private final Map<GrantKey, Grant> grants = new HashMap<>();
 
   /** By member, as of its last {@link #sendBundles}. */
@@ -63,6 +64,7 @@ final class CreditSender {
     this.lanes = lanes;
     this.load = load;
     this.streams = streams;
+    this.broadcaster = new BundleBroadcaster(clock, outbox, epoch, load);
   }
 
   /** Returns the cost that {@code member} may add to its bundles that wait for credit. */
@@ -112,6 +114,10 @@ final class CreditSender {
     }
   }
 
+  BundleBroadcaster getBroadcaster() {
+    return broadcaster;
+  }
+
   void onGrant(int sender, PeerMessage.CreditGrant grant) {
     Lane lane = lanes.get(grant.engine().lane());
     if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {
@@ -149,8 +155,7 @@ final class CreditSender {
         unbatchedCosts[stream.getLane()] += Cost.computeBundleCost(bundle);
         Route route =
             2 * unbatchedCosts[stream.getLane()] > credit ? Route.CREDIT_REQUEST : Route.ENTRY;
-        outbox.forwardBundle(
-            List.of(getReceiver(lane)), lane.getCommittee().getEngine(), route, bundle);
+        broadcaster.sendBundle(lane, route, bundle, stream.getHedgeCount());
         if (stream.hasSendableBundle()) {
           sendable.add(stream);
         }

@@ -177,6 +177,8 @@ public final class EntryReplica {
     }
     removeStreams(PendingStream::isEmpty);
     if (endsOutage) {
+      sender.getBroadcaster().onOutageEnd();
+
       // The outage may have lost bundles on their way, for which no lane is to blame.
       streams.listStreams().forEach(router::restartStream);
     }
@@ -196,6 +198,12 @@ public final class EntryReplica {
 
   private void followLane(LaneCursor cursor) {
     Lane lane = cursor.getLane();
+    if (sender.getBroadcaster().takeSpreaderLoss(lane)) {
+      streams.listStreams().stream()
+          .filter(stream -> stream.getLane() == lane.getIndex())
+          .forEach(router::restartStream);
+      sendAllBundles();
+    }
     if (cursor.takeViewChange()) {
       router.onLeaderChange(
           lane,

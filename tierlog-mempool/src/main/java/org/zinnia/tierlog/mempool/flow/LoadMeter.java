@@ -229,7 +229,7 @@ public final class LoadMeter {
   }
 
   /** Returns the lane's cost per millisecond, or the mean lane's if that is higher. */
-  double getLaneLoad(int lane) {
+  public double getLaneLoad(int lane) {
     return Math.max(recentLaneCosts[lane], recentCost / recentLaneCosts.length) / recentMs;
   }
 

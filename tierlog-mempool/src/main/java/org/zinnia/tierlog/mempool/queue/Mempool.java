@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.mempool.queue;
 
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
@@ -38,6 +40,7 @@ public final class Mempool {
   private final Epoch epoch;
   private final Lane lane;
   private final LoadMeter load;
+  private final StreamCounters counters;
   private final BatchedSequences sequences;
   private final BundleQueue queue;
   private final CreditGrants grants;
@@ -62,6 +65,7 @@ public final class Mempool {
     this.epoch = epoch;
     this.lane = lane;
     this.load = load;
+    this.counters = counters;
     this.sequences = new BatchedSequences(counters);
     this.queue = new BundleQueue(sequences, load, committee.getSize());
     this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load, epoch.getTiming());
@@ -97,6 +101,17 @@ public final class Mempool {
     } else if (route == Route.ENTRY || route == Route.CREDIT_REQUEST) {
       outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), Route.MEMBER, bundle);
     }
+  }
+
+  public boolean isOrdered(BundleHeader header) {
+    return counters.isOrdered(header);
+  }
+
+  /** Queues what this replica was sent before it became the leader. */
+  public void inheritBundles(ProposalRef parent, Collection<VerifiedBundle> bundles) {
+    hasReadBranch = true;
+    sequences.resetBranch(lane.getChain().getPath(0, parent));
+    bundles.forEach(bundle -> queue.offerBundle(bundle, Long.MAX_VALUE));
   }
 
   /** Takes the bundles that follow {@code parent}, or returns null if none may be proposed now. */
