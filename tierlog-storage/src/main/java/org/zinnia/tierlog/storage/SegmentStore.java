@@ -89,6 +89,10 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final Checkpointer checkpointer;
   private final StartProofFile startProofs;
   private final SafetyFiles safetyFiles;
+
+  /** The end of the log that the opening found, without the records of the safety files. */
+  private final long openedPosition;
+
   private @Nullable HighWaterMark mark;
 
   private SegmentStore(
@@ -116,6 +120,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
     unsyncedTail = new UnsyncedTail(scan.getPosition(), state.getSafetyState());
     safetyFiles = new SafetyFiles(disk);
+    openedPosition = writer.getAppendedPosition();
     log = new CommittedLog(reporter, state.getIndex(), writer, options.cachedBlockCount());
     try {
       outcomes =
@@ -226,11 +231,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public void attachMark(MarkStorage storage) {
     followMark(
         new HighWaterMark(
-            storage,
-            disk,
-            state.getSafetyState(),
-            getAppendedPosition(),
-            /* isMigration= */ false));
+            storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ false));
   }
 
   /** Returns the number of changes of the safety state, which the high-water mark follows. */
@@ -252,7 +253,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     Checks.checkState(needsMigration(), "%s needs no migration", disk);
     HighWaterMark migrated =
         new HighWaterMark(
-            storage, disk, state.getSafetyState(), getAppendedPosition(), /* isMigration= */ true);
+            storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ true);
     if (migrated.getMismatch().isEmpty()) {
       followMark(migrated);
     }

@@ -95,6 +95,26 @@ class SafetyFilesTest {
     assertThat(openWithMark(backup).getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 623: the blocks that the opening restores made up for the length of the missing batch. */
+  @Test
+  void distrustsABackupWhoseCopiedBlocksAreLongerThanItsMissingBatch() {
+    model.appendBatch(store);
+    model.appendEngineState(store);
+    long votedPosition = store.getAppendedPosition();
+    for (int count = 0; count < 16; count++) {
+      model.appendBlock(store);
+    }
+    model.appendEngineState(store);
+    store.syncSafetyState();
+    MemoryDisk backup = disk.copy();
+
+    // A sync of the log that began before the blocks were appended now ends, and releases the vote.
+    mark.writeMark(
+        new MarkStorage.Mark(store.getDirectoryId(), store.getSafetyVersion(), votedPosition));
+
+    assertThat(openWithMark(backup).getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
+  }
+
   @Test
   void distrustsADiskWhoseOnlyCopyOfAVoteIsDamaged() {
     appendVoteBehindBatch();
