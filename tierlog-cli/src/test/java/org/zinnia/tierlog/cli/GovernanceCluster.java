@@ -39,6 +39,8 @@ import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.runtime.LogFormat;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.zinnia.tierlog.protocol.api.StateResponse;
 
 /** Replicas in this JVM, each with a directory of its own, and the commands that govern them. */
 final class GovernanceCluster implements AutoCloseable {
@@ -56,6 +58,7 @@ final class GovernanceCluster implements AutoCloseable {
   private final Genesis genesis;
   private final Set<Integer> usedPorts = new HashSet<>();
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
+  private final List<StateResponse> servedStates = new CopyOnWriteArrayList<>();
   private volatile Predicate<PeerMessage> messageFilter = _ -> true;
   private volatile int isolatedMember = -1;
   private volatile long clockOffsetMs;
@@ -151,7 +154,7 @@ final class GovernanceCluster implements AutoCloseable {
           @Override
           public ServerServiceDefinition decorateService(ServerServiceDefinition service) {
             return ServerInterceptors.intercept(
-                service, new HistoryHider(() -> member == hidingMember));
+                service, new HistoryHider(() -> member == hidingMember, servedStates));
           }
 
           @Override

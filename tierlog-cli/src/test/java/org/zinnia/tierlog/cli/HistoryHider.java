@@ -7,9 +7,19 @@ import io.grpc.ServerInterceptor;
 import io.grpc.Status;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import io.grpc.ForwardingServerCall;
+import java.util.List;
+import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
+import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
+import org.zinnia.tierlog.protocol.api.StateResponse;
 
-/** Answers every read of history as pruned, while {@code isLying}. */
-record HistoryHider(BooleanSupplier isLying) implements ServerInterceptor {
+/**
+ * Answers every read of history as pruned, while {@code isLying}.
+ *
+ * @param states collects the certified states of earlier answers. A replica without a horizon
+ *     presents the first as its base, and the last as its expiry
+ */
+record HistoryHider(BooleanSupplier isLying, List<StateResponse> states) implements ServerInterceptor {
   private static final Set<String> METHODS =
       Set.of("LookUp", "ReadRange", "Follow", "GetOutcomes", "FindBlock", "ReadEvents");
 
@@ -18,9 +28,32 @@ record HistoryHider(BooleanSupplier isLying) implements ServerInterceptor {
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
     if (!isLying.getAsBoolean()
         || !METHODS.contains(call.getMethodDescriptor().getBareMethodName())) {
-      return next.startCall(call, headers);
+      return next.startCall(createForgingCall(call), headers);
     }
     call.close(Status.OUT_OF_RANGE, new Metadata());
     return new ServerCall.Listener<>() {};
+  }
+
+  private <Q, R> ServerCall<Q, R> createForgingCall(ServerCall<Q, R> call) {
+    return new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
+      @Override
+      public void sendMessage(R message) {
+        if (!isLying.getAsBoolean() && message instanceof GetNextSequencesResponse sequences && sequences.hasCounters()) {
+          states.add(sequences.getCounters());
+        }
+        super.sendMessage(
+            isLying.getAsBoolean() && message instanceof GetHorizonResponse horizon && horizon.getProof().isEmpty()
+                ? call.getMethodDescriptor().parseResponse(forgeHorizon().toByteString().newInput())
+                : message);
+      }
+    };
+  }
+
+  private GetHorizonResponse forgeHorizon() {
+    StateResponse base = states.getFirst();
+    return GetHorizonResponse.newBuilder()
+        .setProof(base.getOrderCertificate().concat(base.getStateSummary()).concat(states.getLast().getOrderCertificate()))
+        .setCounters(base.getProof())
+        .build();
   }
 }

@@ -131,6 +131,24 @@ class RetentionCommandsTest {
     assertThat(runClient("read --replica 0 --outcome 1").assertSuccess().out()).contains("settled");
   }
 
+  /** Bug 630. */
+  @Test
+  void aLiarCannotHideHistoryBehindAPeriodThatWasRevokedBeforeItHadPassed() throws Exception {
+    int retentionS = 30;
+    client.submit(createTransfer()).receipt().join();
+    // Each of these reads gives the liar a certified state.
+    readGeneration();
+    long expiryMs = client.refreshFloor().join().timestampMs() + retentionS * 1000L;
+    assertThat(Polling.waitUntil(TIMEOUT, () -> client.refreshFloor().join().timestampMs() > expiryMs)).isTrue();
+    setRetention(retentionS);
+    client.submit(createTransfer()).receipt().join();
+    readGeneration();
+    setRetention(0);
+    cluster.hideHistory(0);
+
+    assertThat(runClient("read --replica 0 --outcome 0").assertSuccess().out()).contains("settled");
+  }
+
   @Test
   void aFeedBelowTheHorizonNamesItsFirstBatch() throws Exception {
     for (int round = 0; round < 2; round++) {

@@ -109,9 +109,12 @@ public final class Pruner {
 
   private void advanceHorizon(OrderCertificate latest, long retentionMs) {
     for (RetentionStore.Base base : store.listBases().reversed()) {
+      Horizon horizon = new Horizon(base.manifest(), latest);
+      // A base outlives an epoch without a period if the replica was stopped during it.
       if (computeAgeMs(base, latest) >= retentionMs
+          && horizon.toProof().hasContinuousRetention(epochs)
           && store.tryAdvanceHorizon(
-              new Horizon(base.manifest(), latest),
+horizon,
               epochs.getBoundaries(latest.checkpoint().epoch()))) {
         return;
       }

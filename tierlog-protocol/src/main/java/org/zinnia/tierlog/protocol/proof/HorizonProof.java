@@ -5,6 +5,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import java.util.stream.LongStream;
 
 /**
  * Proves that replicas may have deleted the history up to a state, because the log has outlived it
@@ -34,6 +35,10 @@ public record HorizonProof(OrderCertificate base, StateSummary summary, OrderCer
       throw new InvalidProofException(
           "history is reported as pruned, but epoch " + epoch + " has no retention period");
     }
+    InvalidProofException.checkProof(
+        hasContinuousRetention(epochs),
+        "height %d is reported as pruned, but an epoch since then had no retention period",
+        summary.block().height());
     long expiryMs = base.checkpoint().timestampMs() + retentionS * 1000;
     InvalidProofException.checkProof(
         expiryMs <= expiry.checkpoint().timestampMs(),
@@ -41,6 +46,12 @@ public record HorizonProof(OrderCertificate base, StateSummary summary, OrderCer
         summary.block().height(),
         retentionS);
     return expiryMs;
+  }
+
+  /** Returns whether every epoch from that of {@code base} to that of {@code expiry} has a retention period. */
+  public boolean hasContinuousRetention(EpochChain epochs) {
+    return LongStream.rangeClosed(base.checkpoint().epoch(), expiry.checkpoint().epoch())
+        .allMatch(epoch -> epochs.getEpoch(epoch).getParameters().retentionS() != null);
   }
 
   @Override
