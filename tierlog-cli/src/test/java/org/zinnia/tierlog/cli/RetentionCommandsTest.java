@@ -40,6 +40,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import tools.jackson.databind.JsonNode;
+import java.util.Comparator;
 
 /**
  * What users see once governance has set a retention period, with real replicas, commands and
@@ -192,11 +193,7 @@ class RetentionCommandsTest {
     Path checkpoints = payAndCheckpoint();
     Path changed = Files.createDirectory(directory.resolve("changed"));
     for (Path file : FileTrees.listEntries(checkpoints)) {
-      ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      int firstKeyOffset = Long.BYTES + Integer.BYTES + content.getInt(Long.BYTES) + 2;
-      Files.write(
-          changed.resolve(file.getFileName()),
-          content.put(firstKeyOffset, (byte) ~content.get(firstKeyOffset)).array());
+      copyWithChangedKey(file, changed.resolve(file.getFileName()));
     }
     List<Long> generation = readGeneration();
     FutureTask<Gateway> start = new FutureTask<>(() -> startGateway("wiped", changed));
@@ -211,6 +208,31 @@ class RetentionCommandsTest {
       stopGateway(writer);
 
       assertThat(postPayment(standby, "invoice-1", 1)).isEqualTo(200);
+    }
+    assertThat(readPaidAmount()).isEqualTo(1);
+  }
+
+  /** Bug 631. */
+  @Test
+  void anIdleGatewaySurvivesTheLossOfItsTableAndOfItsNewestCheckpoint() throws Exception {
+    Path checkpoints = directory.resolve("checkpoints");
+    try (Gateway gateway = startGateway("first", checkpoints)) {
+      postPayment(gateway, "invoice-1", 1);
+      setRetention(2 * RETENTION_S);
+      waitUntilPruned(client.refreshFloor().join().logSize() - 1);
+      setRetention(0);
+    }
+    Path newest =
+        FileTrees.listEntries(checkpoints).stream()
+            .filter(file -> file.toString().endsWith(".checkpoint"))
+            .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
+            .orElseThrow();
+    copyWithChangedKey(newest, newest);
+
+    FutureTask<Gateway> start = new FutureTask<>(() -> startGateway("wiped", checkpoints));
+    Thread.startVirtualThread(start);
+    try (Gateway gateway = start.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+      assertThat(postPayment(gateway, "invoice-1", 1)).isEqualTo(200);
     }
     assertThat(readPaidAmount()).isEqualTo(1);
   }
@@ -237,11 +259,19 @@ class RetentionCommandsTest {
     Path checkpoints = directory.resolve("checkpoints");
     try (Gateway gateway = startGateway("first", checkpoints)) {
       postPayment(gateway, "invoice-1", 1);
-      setRetention(RETENTION_S);
+      // With this period, no second checkpoint is in progress when the gateway stops.
+      setRetention(3600);
       assertThat(Polling.waitUntil(TIMEOUT, () -> hasFile(checkpoints, ".checkpoint"))).isTrue();
     }
+    setRetention(RETENTION_S);
     waitUntilPruned(client.refreshFloor().join().logSize() - 1);
     return checkpoints;
+  }
+
+  private static void copyWithChangedKey(Path source, Path target) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(source));
+    int firstKeyOffset = Long.BYTES + Integer.BYTES + content.getInt(Long.BYTES) + 2;
+    Files.write(target, content.put(firstKeyOffset, (byte) ~content.get(firstKeyOffset)).array());
   }
 
   private static boolean hasFile(Path parent, String suffix) throws IOException {

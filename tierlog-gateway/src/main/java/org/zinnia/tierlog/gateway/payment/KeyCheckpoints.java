@@ -103,11 +103,8 @@ public final class KeyCheckpoints {
 
   private void runAttempt(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
     try {
-      if (isTableCovered()) {
-        // The next record then starts a checkpoint at once, which shortens the time in which an
-        // outage could lose it.
-        lastAttemptNs = OptionalLong.empty();
-      } else {
+      // An unchanged table is copied too. The previous checkpoint can replace a damaged one only while the log has every record after it.
+      if (!table.readSnapshot((summary, _) -> summary.nextSequences()).isEmpty()) {
         writeCheckpoint(orderRecord);
       }
       hasFailed = false;
@@ -117,21 +114,6 @@ public final class KeyCheckpoints {
           System.Logger.Level.WARNING, "cannot checkpoint the key table, and will retry: " + e);
     } finally {
       isWriting.set(false);
-    }
-  }
-
-  /**
-   * Returns whether the table's only record beyond the newest checkpoint is that checkpoint's
-   * digest.
-   */
-  private boolean isTableCovered() throws IOException {
-    List<CheckpointFile> files = directory.listFiles();
-    try {
-      return table
-          .readSnapshot((summary, _) -> summary.nextSequences())
-          .equals(files.isEmpty() ? Map.of() : readCoverage(files.getFirst()).nextSequences());
-    } catch (EOFException | InvalidProofException | DecodeException | IllegalArgumentException _) {
-      return false;
     }
   }
 
