@@ -205,6 +205,7 @@ public final class LogCursor implements BlockSource, CommitReader {
       }
     }
     if (found == null || found.batches().contains(StoredBatch.ABSENT)) {
+      checkNotPruned(horizon -> nextHeight <= horizon.getHeight());
       throw new DamagedStoreException(
           "block " + nextHeight + " is damaged, or has not been backfilled");
     }
@@ -353,7 +354,18 @@ public final class LogCursor implements BlockSource, CommitReader {
     }
   }
 
+  /** A running replica may have deleted segments since this cursor was opened, which is not damage. */
+  private void checkNotPruned(Predicate<StoredHorizon> explainsLoss) {
+    StoredHorizon latest = StoredHorizon.read(bounds.disk());
+    if (latest != null && latest.getHeight() > horizonHeight && explainsLoss.test(latest)) {
+      throw new IllegalArgumentException(
+          "the log in %s was pruned up to block %d while block %d was read. Run the command again, or on a copy"
+              .formatted(bounds.disk(), latest.getHeight(), nextHeight));
+    }
+  }
+
   private void recordDamage(long start) {
+    checkNotPruned(horizon -> start < horizon.base().firstPosition());
     if (!isKnownDamage.test(start)) {
       newDamage.add(
           new DamagedRange(Positions.getFileName(start), Positions.getOffset(start), logSize));

@@ -124,6 +124,23 @@ class PruningTest {
     replica.checkReads();
   }
 
+  /** Bug 632. */
+  @Test
+  void aCursorThatPruningOvertakesReportsNoDamage() {
+    replica.commitBlocks(200);
+    Horizon horizon = replica.addBase();
+    replica.commitBlocks(20);
+    LogCursor cursor = new LogCursor(replica.local, ModelReplica.CLUSTER_ID);
+    assertThat(cursor.readNextBlock()).isNotNull();
+
+    replica.pruneTo(horizon);
+
+    assertThatThrownBy(cursor::readNextBlock)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("was pruned up to block " + horizon.getHeight());
+    assertThat(cursor.getNewDamage()).isEmpty();
+  }
+
   @Test
   void keepsAnOperatorsFiles() {
     List<String> names =
