@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
@@ -39,8 +41,6 @@ import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.runtime.LogFormat;
-import java.util.concurrent.CopyOnWriteArrayList;
-import org.zinnia.tierlog.protocol.api.StateResponse;
 
 /** Replicas in this JVM, each with a directory of its own, and the commands that govern them. */
 final class GovernanceCluster implements AutoCloseable {

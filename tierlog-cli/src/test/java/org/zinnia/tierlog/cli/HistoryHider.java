@@ -1,14 +1,14 @@
 package org.zinnia.tierlog.cli;
 
+import io.grpc.ForwardingServerCall;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.Status;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import io.grpc.ForwardingServerCall;
-import java.util.List;
 import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
 import org.zinnia.tierlog.protocol.api.StateResponse;
@@ -19,7 +19,8 @@ import org.zinnia.tierlog.protocol.api.StateResponse;
  * @param states collects the certified states of earlier answers. A replica without a horizon
  *     presents the first as its base, and the last as its expiry
  */
-record HistoryHider(BooleanSupplier isLying, List<StateResponse> states) implements ServerInterceptor {
+record HistoryHider(BooleanSupplier isLying, List<StateResponse> states)
+    implements ServerInterceptor {
   private static final Set<String> METHODS =
       Set.of("LookUp", "ReadRange", "Follow", "GetOutcomes", "FindBlock", "ReadEvents");
 
@@ -38,11 +39,15 @@ record HistoryHider(BooleanSupplier isLying, List<StateResponse> states) impleme
     return new ForwardingServerCall.SimpleForwardingServerCall<>(call) {
       @Override
       public void sendMessage(R message) {
-        if (!isLying.getAsBoolean() && message instanceof GetNextSequencesResponse sequences && sequences.hasCounters()) {
+        if (!isLying.getAsBoolean()
+            && message instanceof GetNextSequencesResponse sequences
+            && sequences.hasCounters()) {
           states.add(sequences.getCounters());
         }
         super.sendMessage(
-            isLying.getAsBoolean() && message instanceof GetHorizonResponse horizon && horizon.getProof().isEmpty()
+            isLying.getAsBoolean()
+                    && message instanceof GetHorizonResponse horizon
+                    && horizon.getProof().isEmpty()
                 ? call.getMethodDescriptor().parseResponse(forgeHorizon().toByteString().newInput())
                 : message);
       }
@@ -52,7 +57,10 @@ record HistoryHider(BooleanSupplier isLying, List<StateResponse> states) impleme
   private GetHorizonResponse forgeHorizon() {
     StateResponse base = states.getFirst();
     return GetHorizonResponse.newBuilder()
-        .setProof(base.getOrderCertificate().concat(base.getStateSummary()).concat(states.getLast().getOrderCertificate()))
+        .setProof(
+            base.getOrderCertificate()
+                .concat(base.getStateSummary())
+                .concat(states.getLast().getOrderCertificate()))
         .setCounters(base.getProof())
         .build();
   }

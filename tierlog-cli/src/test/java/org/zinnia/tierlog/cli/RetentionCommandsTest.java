@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +41,6 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 import tools.jackson.databind.JsonNode;
-import java.util.Comparator;
 
 /**
  * What users see once governance has set a retention period, with real replicas, commands and
@@ -140,7 +140,9 @@ class RetentionCommandsTest {
     // Each of these reads gives the liar a certified state.
     readGeneration();
     long expiryMs = client.refreshFloor().join().timestampMs() + retentionS * 1000L;
-    assertThat(Polling.waitUntil(TIMEOUT, () -> client.refreshFloor().join().timestampMs() > expiryMs)).isTrue();
+    assertThat(
+            Polling.waitUntil(TIMEOUT, () -> client.refreshFloor().join().timestampMs() > expiryMs))
+        .isTrue();
     setRetention(retentionS);
     client.submit(createTransfer()).receipt().join();
     readGeneration();

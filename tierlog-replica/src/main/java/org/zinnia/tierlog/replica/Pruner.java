@@ -113,9 +113,7 @@ public final class Pruner {
       // A base outlives an epoch without a period if the replica was stopped during it.
       if (computeAgeMs(base, latest) >= retentionMs
           && horizon.toProof().hasContinuousRetention(epochs)
-          && store.tryAdvanceHorizon(
-horizon,
-              epochs.getBoundaries(latest.checkpoint().epoch()))) {
+          && store.tryAdvanceHorizon(horizon, epochs.getBoundaries(latest.checkpoint().epoch()))) {
         return;
       }
     }

@@ -354,7 +354,9 @@ public final class LogCursor implements BlockSource, CommitReader {
     }
   }
 
-  /** A running replica may have deleted segments since this cursor was opened, which is not damage. */
+  /**
+   * A running replica may have deleted segments since this cursor was opened, which is not damage.
+   */
   private void checkNotPruned(Predicate<StoredHorizon> explainsLoss) {
     StoredHorizon latest = StoredHorizon.read(bounds.disk());
     if (latest != null && latest.getHeight() > horizonHeight && explainsLoss.test(latest)) {

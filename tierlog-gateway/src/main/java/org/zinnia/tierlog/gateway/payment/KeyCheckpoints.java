@@ -103,7 +103,8 @@ public final class KeyCheckpoints {
 
   private void runAttempt(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
     try {
-      // An unchanged table is copied too. The previous checkpoint can replace a damaged one only while the log has every record after it.
+      // An unchanged table is copied too. The previous checkpoint can replace a damaged one only
+      // while the log has every record after it.
       if (!table.readSnapshot((summary, _) -> summary.nextSequences()).isEmpty()) {
         writeCheckpoint(orderRecord);
       }

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
+import org.zinnia.tierlog.lab.cluster.ReplicaProcesses;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -172,14 +173,17 @@ class ApplicationLabTest {
       submitProposal(signProposal(fault));
     }
     // Like a service manager, this restarts the processes that have ended.
+    ReplicaProcesses processes = new ReplicaProcesses(LabDirectory.open(getLab()));
+    List<Integer> members = IntStream.range(0, MEMBER_COUNT).boxed().toList();
     assertThat(
             Polling.waitUntil(
                 TIMEOUT,
-                () ->
-                    startLab("").exitCode() == 0
-                        && IntStream.range(0, MEMBER_COUNT)
-                            .allMatch(member -> hasLogged(member, expectedCause))))
+                () -> {
+                  processes.startReplicas(members);
+                  return members.stream().allMatch(member -> hasLogged(member, expectedCause));
+                }))
         .isTrue();
+    startLab("").assertSuccess();
     assertThat(runClient("query", "--table counter --timeout-s 3").exitCode()).isNotZero();
     auditReplica(0).assertSuccess();
 

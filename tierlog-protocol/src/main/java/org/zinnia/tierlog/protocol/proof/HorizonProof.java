@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.protocol.proof;
 
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
-import java.util.stream.LongStream;
 
 /**
  * Proves that replicas may have deleted the history up to a state, because the log has outlived it
@@ -48,7 +48,10 @@ public record HorizonProof(OrderCertificate base, StateSummary summary, OrderCer
     return expiryMs;
   }
 
-  /** Returns whether every epoch from that of {@code base} to that of {@code expiry} has a retention period. */
+  /**
+   * Returns whether every epoch from that of {@code base} to that of {@code expiry} has a retention
+   * period.
+   */
   public boolean hasContinuousRetention(EpochChain epochs) {
     return LongStream.rangeClosed(base.checkpoint().epoch(), expiry.checkpoint().epoch())
         .allMatch(epoch -> epochs.getEpoch(epoch).getParameters().retentionS() != null);
