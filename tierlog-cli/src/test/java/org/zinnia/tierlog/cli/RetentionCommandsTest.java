@@ -29,6 +29,8 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
@@ -150,6 +152,37 @@ class RetentionCommandsTest {
     cluster.hideHistory(0);
 
     assertThat(runClient("read --replica 0 --outcome 0").assertSuccess().out()).contains("settled");
+  }
+
+  @Test
+  void aWipedReplicaGetsAHorizonAfterItsFirstRoundsHaveFailed() throws Exception {
+    client.submit(createTransfer()).receipt().join();
+    setRetention(2);
+    waitUntilPruned(0);
+    setRetention(0);
+    client.submit(createTransfer()).receipt().join();
+    AtomicInteger answerCount = new AtomicInteger();
+    cluster.setMessageFilter(
+        message ->
+            !(message instanceof PeerMessage.Sync(SyncMessage.BaseAnswer _))
+                || answerCount.incrementAndGet() > 6);
+
+    cluster.stopReplica(3);
+    FileTrees.deleteTree(cluster.getDataDirectory(3));
+    cluster.startReplica(3);
+    cluster.waitUntilActive(3);
+
+    assertThat(
+            Polling.waitUntil(
+                TIMEOUT, () -> cluster.getServer(3).getStatus().missingBlockCount() == 0))
+        .isTrue();
+    assertThat(
+            runClient("audit --replica 3 --json")
+                .assertSuccess()
+                .parseJson()
+                .get("log_size")
+                .asLong())
+        .isEqualTo(2);
   }
 
   @Test

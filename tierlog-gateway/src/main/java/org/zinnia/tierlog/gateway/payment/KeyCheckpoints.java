@@ -105,7 +105,10 @@ public final class KeyCheckpoints {
     try {
       // An unchanged table is copied too. The previous checkpoint can replace a damaged one only
       // while the log has every record after it.
-      if (!table.readSnapshot((summary, _) -> summary.nextSequences()).isEmpty()) {
+      if (table.readSnapshot((summary, _) -> summary.nextSequences()).isEmpty()) {
+        // The first record then starts a checkpoint at once.
+        lastAttemptNs = OptionalLong.empty();
+      } else {
         writeCheckpoint(orderRecord);
       }
       hasFailed = false;
