@@ -63,3 +63,6 @@ then abandoned could never be extended. That needs a change of the view change, 
 
 Twice the blocks cost twice the pairings. `bench ingest --cores 2 --rate 120000 --bundle-instructions 30` used 0.87 core at 10 blocks a second, and 0.91 at 20 with the
 shared summaries and a cheaper ledger, in one run each on a busy machine. The protocol thread rose from 0.21 to 0.30 core. In the simulator the mean load rose from 33% to 37%.
+
+On eight real replicas at 20,000/s, with three labs side by side on a contended host, p99 was 565, 553 and 558 ms, against 608, 715 and 573 for `2df30fc`. A noisier pair gave
+752, 752 and 836 against 771, 923 and 707, and a third was void. CPU rose from 0.63 to 0.79 core. That misses both targets, and is not traced.

@@ -73,3 +73,21 @@ members, 0.96 s at 120, 1.18 s at 300, and 0.91 s in one run of 28 real replicas
 One run each of `bench stress` on `74a7b979`, before the credits, with 28 replicas on 32 cores. No baseline ran beside them. The worst second was 1.7 s with paused
 leaders, 2.8 s with throttled ones and 2.9 s against twins. The backlog of a split took 4.1 s. Runs of `318631ba` with a paused third, killed leaders and packed censors
 had worst seconds of 17.8, 6.1 and 10.1 s. They are void, since the host withheld 730 to 1,800 CPU seconds from each, and must be repeated. All runs saved every instruction.
+
+## The whole redesign against the baseline
+
+`bench stress` with seed 1 on a 32-core AMD EPYC virtual machine: 28 replicas, 20,000/s, three alternating runs. Every instruction was saved. The host withheld
+113, 52 and 6 CPU seconds from the baseline's runs, and 22, 9 and 65 from the others. Latencies are p99, in ms.
+
+| Case | Figure | `0975f69a` | `783d89df` |
+|---|---|---|---|
+| `fault/third-paused` | Normal | 632, 581, 563 | 554, 493, 519 |
+| | Worst second | 2,417, 2,267, 2,032 | 1,555, 1,334, 1,425 |
+| | Recovered | 582, 599, 579 | 419, 433, 421 |
+| | Correct leaders replaced | 0, 0, 0 | 5, 2, 2 |
+| `fault/leaders-killed` | Normal | 574, 565, 545 | 420, 419, 481 |
+| | Worst second | 1,369, 1,197, 1,194 | 851, 820, 865 |
+| | Recovered | 616, 658, 637 | 422, 485, 458 |
+| | Correct leaders replaced | 0, 0, 0 | 3, 3, 3 |
+
+The replacements include deliberate transfers, and were not traced. Only the newer build runs the second case with the ahead-of-time cache.
