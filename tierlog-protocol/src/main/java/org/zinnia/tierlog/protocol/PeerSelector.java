@@ -47,6 +47,9 @@ public final class PeerSelector {
     long suspensionEndMs = Long.MIN_VALUE;
     boolean isLastOutcomeFailure;
 
+    /** The value of {@code penaltyCount} at the peer's last failure or suspension. */
+    long lastPenaltyIndex;
+
     long getAvailableFromMs() {
       return Math.max(backoffEndMs, suspensionEndMs);
     }
@@ -56,6 +59,7 @@ public final class PeerSelector {
   private final Map<Integer, PeerState> states = new HashMap<>();
   private final PeerState initialState = new PeerState();
   private double retryBudget;
+  private long penaltyCount;
 
   public PeerSelector(Settings settings) {
     this.settings = settings;
@@ -69,8 +73,8 @@ public final class PeerSelector {
 
   /**
    * Returns the candidates, best first: by latency, then those whose last request failed, then
-   * those in backoff. The last two groups start with the earliest end of a backoff, so that
-   * successive attempts cover all candidates, even if one attempt outlasts a backoff.
+   * those in backoff. The second group starts with the earliest end of a backoff, and the third
+   * with the oldest failure or suspension, so that successive attempts cover all candidates.
    */
   public List<Integer> rankPeers(List<Integer> candidates, long nowMs) {
     return candidates.stream().sorted(createComparator(nowMs)).toList();
@@ -95,6 +99,7 @@ public final class PeerSelector {
   public void recordFailure(int peer, long nowMs) {
     PeerState state = getOrCreateState(peer);
     state.isLastOutcomeFailure = true;
+    state.lastPenaltyIndex = penaltyCount++;
     if (nowMs >= state.backoffEndMs) {
       state.backoffMs =
           isFailureRemembered(state, nowMs)
@@ -108,6 +113,7 @@ public final class PeerSelector {
   public void suspendPeer(int peer, long endMs) {
     PeerState state = getOrCreateState(peer);
     state.suspensionEndMs = Math.max(state.suspensionEndMs, endMs);
+    state.lastPenaltyIndex = penaltyCount++;
   }
 
   /** Discards the peer's samples and failures, as for a lane that has a new leader. */
@@ -157,10 +163,9 @@ public final class PeerSelector {
 
   private Comparator<Integer> createComparator(long nowMs) {
     return Comparator.<Integer>comparingLong(
-            peer ->
-                isInBackoff(peer, nowMs) || hasFailed(peer, nowMs)
-                    ? getState(peer).getAvailableFromMs()
-                    : Long.MIN_VALUE)
+            peer -> isInBackoff(peer, nowMs) ? getState(peer).lastPenaltyIndex : Long.MIN_VALUE)
+        .thenComparingLong(
+            peer -> hasFailed(peer, nowMs) ? getState(peer).getAvailableFromMs() : Long.MIN_VALUE)
         .thenComparingLong(this::getLatencyMs);
   }
 

@@ -76,8 +76,12 @@ public final class ChunkAssembler {
     return true;
   }
 
-  /** Keeps a chunk of a requested answer if it is the next one. Returns whether it did. */
-  public boolean addPulledChunk(int sender, PeerMessage.PulledChunk chunk) {
+  /**
+   * Keeps a chunk of a requested answer if it is the next one. Returns whether it did.
+   *
+   * @param isLate whether the request has timed out. Such an answer never evicts the current one
+   */
+  public boolean addPulledChunk(int sender, PeerMessage.PulledChunk chunk, boolean isLate) {
     ChunkBuffer buffer = pulled.get(sender);
     if (buffer == null || !buffer.isContinuedBy(chunk)) {
       buffer = new ChunkBuffer(chunk.offset() == 0 ? Bytes.EMPTY : heldPrefix);
@@ -87,9 +91,13 @@ public final class ChunkAssembler {
     }
     buffer.appendChunk(chunk);
     latestBuffer = buffer;
-    pulled.putLast(sender, buffer);
-    if (pulled.size() > MAX_ANSWER_COUNT) {
+    if (!pulled.containsKey(sender) && pulled.size() == MAX_ANSWER_COUNT) {
       pulled.pollFirstEntry();
+    }
+    if (isLate) {
+      pulled.putFirst(sender, buffer);
+    } else {
+      pulled.putLast(sender, buffer);
     }
     return true;
   }

@@ -2,8 +2,10 @@ package org.zinnia.tierlog.dissemination.fetch;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -74,7 +76,9 @@ public final class Fetcher {
   private final Deadline answerTimeout;
   private final Deadline nextRequest;
 
-  /** How much more each asked peer may send. A late answer is still used. */
+  /**
+   * How much more each asked peer may send. A late answer is used unless a later one was useful.
+   */
   private final Map<Integer, Long> allowances = new HashMap<>();
 
   private int source = NONE;
@@ -90,11 +94,8 @@ public final class Fetcher {
 
   private boolean hasContinuation;
 
-  /** The peer whose next answer is to a continuation beyond the target, and so is empty. */
-  private int emptyAnswerPeer = NONE;
-
-  /** Whether the last timeout may still turn out to have cut off an answer that was only slow. */
-  private boolean isTimeoutUnconfirmed;
+  /** The peers whose timeout may still turn out to have cut off an answer that was only slow. */
+  private final Set<Integer> timedOutPeers = new HashSet<>();
 
   /** Creates a fetcher of a chain that the members of {@code committee} are likely to hold. */
   public Fetcher(
@@ -142,7 +143,7 @@ public final class Fetcher {
   /** Ends a request that has timed out, and returns whether another may be sent. */
   public boolean pollReady() {
     if (source != NONE && answerTimeout.hasExpired()) {
-      isTimeoutUnconfirmed = true;
+      timedOutPeers.add(source);
       if (allowances.getOrDefault(source, 0L) == MAX_ANSWER_BYTES) {
         silenceListener.accept(source);
       }
@@ -166,15 +167,22 @@ public final class Fetcher {
     if (candidates.stream().allMatch(this::isAvoided)
         || !(isRetryingQuickly || failureCount % 3 == 0)) {
       List<Integer> pool = failureCount % 2 == 0 ? committee : members;
-      Stream<Integer> sample =
-          Stream.generate(() -> pool.get(random.nextInt(pool.size())))
-              .filter(peer -> peer != outbox.getSelf() && !(peer == leader && isRetryingQuickly))
-              .limit(SAMPLE_SIZE);
       candidates =
-          failureCount == 0 && lastHelpfulPeer != NONE ? List.of(lastHelpfulPeer) : sample.toList();
+          failureCount == 0 && lastHelpfulPeer != NONE && !isAvoided(lastHelpfulPeer)
+              ? List.of(lastHelpfulPeer)
+              : samplePeers(pool, isRetryingQuickly ? leader : NONE);
     }
     awaitAnswer(selector.selectPeer(candidates, clock.getNowMs()));
     outbox.send(source, request);
+  }
+
+  private List<Integer> samplePeers(List<Integer> pool, int excludedPeer) {
+    return Stream.generate(() -> pool.get(random.nextInt(pool.size())))
+        .distinct()
+        .limit(pool.size())
+        .filter(peer -> peer != outbox.getSelf() && peer != excludedPeer)
+        .limit(SAMPLE_SIZE)
+        .toList();
   }
 
   /** Returns whether the next request should overlap the answer that {@code peer} is sending. */
@@ -241,6 +249,11 @@ public final class Fetcher {
     }
   }
 
+  /** Returns whether the outstanding request is to {@code peer}. */
+  public boolean isSource(int peer) {
+    return peer == source;
+  }
+
   /** Returns whether {@code peer} has been asked, and has not finished its answer. */
   public boolean isExpected(int peer) {
     return allowances.getOrDefault(peer, 0L) > 0;
@@ -255,8 +268,8 @@ public final class Fetcher {
       answerTimeout.extend(
           ((long) byteCount << timeoutExponent) / MIN_ANSWER_BYTES_PER_MS,
           Math.max(getTimeoutMs(), timing.laneTimeoutMs()));
-    } else if (isTimeoutUnconfirmed) {
-      isTimeoutUnconfirmed = false;
+    } else if (timedOutPeers.contains(peer)) {
+      timedOutPeers.clear();
       timeoutExponent = Math.min(timeoutExponent + 1, MAX_TIMEOUT_EXPONENT);
     }
   }
@@ -268,13 +281,6 @@ public final class Fetcher {
 
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
-
-    if (peer == emptyAnswerPeer) {
-      emptyAnswerPeer = NONE;
-      if (!hasProgress) {
-        return;
-      }
-    }
     boolean isLong = isAnswerLong();
     allowances.remove(peer);
     if (peer != source) {
@@ -291,11 +297,11 @@ public final class Fetcher {
       selector.recordSuccess(peer, elapsedMs);
       lastHelpfulPeer = hasHelped ? peer : NONE;
       failureCount = 0;
+      allowances.clear();
+      timedOutPeers.clear();
       timeoutExponent = elapsedMs < timing.requestTimeoutMs() ? 0 : timeoutExponent;
       if (hasContinuation) {
         awaitAnswer(peer);
-      } else if (hasContinuation) {
-        emptyAnswerPeer = peer;
       }
     } else {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
@@ -325,7 +331,7 @@ public final class Fetcher {
    * A block waits for the unluckiest of thousands of fetches, which meets several liars in a row.
    */
   private boolean isQuickAnswerExpected(int peer) {
-    return isTimeoutUnconfirmed
+    return !timedOutPeers.isEmpty()
         && failureCount > 1
         && timeoutExponent == 0
         && peer != distantPeer

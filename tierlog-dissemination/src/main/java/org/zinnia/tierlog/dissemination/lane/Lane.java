@@ -164,6 +164,7 @@ public final class Lane {
 
   /** Reports a verified chunk of the current view. */
   void onChunk(PeerMessage.PushedChunk chunk) {
+    chain.getQuotas().onChunk(chunk);
     transferProgress.onChunk(chunk, chain.getRoot().height());
   }
 

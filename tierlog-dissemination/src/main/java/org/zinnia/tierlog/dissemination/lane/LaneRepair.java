@@ -122,7 +122,9 @@ final class LaneRepair {
     if (delivery.pulled()) {
       fetcher.onAnswerPart(sender, delivery.body().getLength());
       onFetched(sender, delivery.proposal(), isDuplicate);
-      requestContinuation(sender, delivery.proposal());
+      if (fetcher.isSource(sender)) {
+        requestContinuation(sender, delivery.proposal());
+      }
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
@@ -167,7 +169,10 @@ final class LaneRepair {
   }
 
   void onPulledChunk(int sender, PeerMessage.PulledChunk chunk) {
-    fetcher.onAnswerPart(sender, chunk.bytes().getLength());
+    if (fetcher.isExpected(sender)
+        && assembler.addPulledChunk(sender, chunk, /* isLate= */ !fetcher.isSource(sender))) {
+      fetcher.onAnswerPart(sender, chunk.bytes().getLength());
+    }
   }
 
   /**
@@ -175,7 +180,9 @@ final class LaneRepair {
    * growing, they cannot be of a branch that leads nowhere.
    */
   void onAnswerEnd(int sender) {
-    answerBytes = 0;
+    if (fetcher.isSource(sender)) {
+      answerBytes = 0;
+    }
     fetcher.onAnswerEnd(
         sender,
         request == null
@@ -331,8 +338,11 @@ final class LaneRepair {
       return;
     }
 
-    lastFetched = batch.getRef();
-    isOnOtherBranch |= batch.getHeight() <= request.held().height();
+    // Batches are unsigned, so another peer's must not change where the next answer resumes.
+    if (fetcher.isSource(sender)) {
+      lastFetched = batch.getRef();
+      isOnOtherBranch |= batch.getHeight() <= request.held().height();
+    }
     if (!isDuplicate) {
       isRelayBehind = true;
       fetcher.onProgress(sender);

@@ -129,11 +129,7 @@ final class LaneRuntime {
         lane.onInvalidBatch(sender, delivery);
       }
       case PeerMessage.PushedChunk chunk -> onPushedChunk(sender, chunk);
-      case PeerMessage.PulledChunk chunk -> {
-        if (repair.isExpected(sender) && assembler.addPulledChunk(sender, chunk)) {
-          repair.onPulledChunk(sender, chunk);
-        }
-      }
+      case PeerMessage.PulledChunk chunk -> repair.onPulledChunk(sender, chunk);
       case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
       case PeerMessage.LaneCommit commit ->
           lane.offerCertificate(sender, false, commit.certificate());
@@ -202,6 +198,7 @@ final class LaneRuntime {
   private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
     if (chunk.view().equals(lane.getView())
         && (sender == lane.getLeader() || isPushSource(sender))
+        && lane.getChain().getQuotas().hasRoomForChunk(lane.hasNewViewSinceOrdered())
         && assembler.addPushedChunk(sender, chunk)) {
       lane.onChunk(chunk);
       repair.onPushedChunk();

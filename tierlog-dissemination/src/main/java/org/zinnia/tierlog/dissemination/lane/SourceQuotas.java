@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.TokenBucket;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.protocol.Limits;
 
 /**
  * Bounds the disk and memory that each peer's batches take in one lane. A batch is stored before
@@ -24,6 +26,9 @@ final class SourceQuotas {
   private final Map<Integer, Long> heldBytes = new HashMap<>();
   private final Map<Integer, TokenBucket> wasteBudgets = new HashMap<>();
 
+  /** By how much the leaders' pushed chunks exceed what the lane has had ordered since. */
+  private long chunkBytes;
+
   SourceQuotas(StepClock clock, int windowBytes) {
     this.clock = clock;
     this.windowBytes = windowBytes;
@@ -31,8 +36,21 @@ final class SourceQuotas {
 
   /** With {@code usesReserve} the quota is doubled. */
   boolean hasRoom(int source, long byteCount, boolean usesReserve) {
-    return heldBytes.getOrDefault(source, 0L) + byteCount
-        <= QUOTA_WINDOWS * windowBytes * (usesReserve ? 2 : 1);
+    return heldBytes.getOrDefault(source, 0L) + byteCount <= getQuotaBytes(usesReserve);
+  }
+
+  /** Chunks precede their batch, and the leader signs them, so all relay parents share a quota. */
+  boolean hasRoomForChunk(boolean usesReserve) {
+    return chunkBytes < getQuotaBytes(usesReserve);
+  }
+
+  /** A bundle's first chunk counts as full, which bounds the number of short chunks too. */
+  void onChunk(PeerMessage.PushedChunk chunk) {
+    chunkBytes += chunk.offset() == 0 ? Limits.CHUNK_BYTES : chunk.bytes().getLength();
+  }
+
+  private long getQuotaBytes(boolean usesReserve) {
+    return QUOTA_WINDOWS * windowBytes * (usesReserve ? 2 : 1);
   }
 
   /** Returns whether {@code source} may send batches that this replica has not asked for. */
@@ -44,6 +62,7 @@ final class SourceQuotas {
   /** Called when a view has ended: correct relays pass on whatever its leader has proposed. */
   void clearWaste() {
     wasteBudgets.clear();
+    chunkBytes = 0;
   }
 
   void onHeld(int source, long byteCount) {
@@ -51,6 +70,7 @@ final class SourceQuotas {
   }
 
   void onOrdered(int source, long byteCount) {
+    chunkBytes = Math.max(0, chunkBytes - byteCount);
     heldBytes.merge(source, -byteCount, Long::sum);
   }
 

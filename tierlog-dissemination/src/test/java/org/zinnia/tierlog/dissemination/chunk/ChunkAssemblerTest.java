@@ -63,9 +63,20 @@ class ChunkAssemblerTest {
 
   @Test
   void wrongChunksOfOnePeerDoNotSpoilTheNextAnswer() {
-    assembler.addPulledChunk(1, createWrongChunk(0));
+    assembler.addPulledChunk(1, createWrongChunk(0), /* isLate= */ false);
 
     assertThat(receiveMessages(2, requestAnswer())).isEqualTo(body.getEncoding());
+  }
+
+  @Test
+  void lateAnswersOfOtherPeersDoNotEvictTheCurrentOne() {
+    List<PeerMessage> answer = requestAnswer();
+    assertThat(receiveMessages(1, answer.subList(0, 2))).isNull();
+
+    assembler.addPulledChunk(2, createWrongChunk(0), /* isLate= */ true);
+    assembler.addPulledChunk(3, createWrongChunk(0), /* isLate= */ true);
+
+    assertThat(receiveMessages(1, answer.subList(2, answer.size()))).isEqualTo(body.getEncoding());
   }
 
   @Test
@@ -132,7 +143,7 @@ class ChunkAssemblerTest {
     BatchBody assembled = null;
     for (PeerMessage message : messages) {
       if (message instanceof PeerMessage.PulledChunk chunk) {
-        assertThat(assembler.addPulledChunk(sender, chunk)).isTrue();
+        assertThat(assembler.addPulledChunk(sender, chunk, /* isLate= */ false)).isTrue();
       } else {
         assembled =
             assembler.assembleBody(

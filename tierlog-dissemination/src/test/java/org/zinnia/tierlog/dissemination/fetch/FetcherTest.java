@@ -136,6 +136,61 @@ class FetcherTest {
     assertThat(asked).filteredOn(peer -> !committee.contains(peer)).hasSizeGreaterThanOrEqualTo(3);
   }
 
+  @Test
+  void aDeadPeerIsNotAskedTwiceInARowWhileTheLiveOnesHaveNothing() {
+    Epoch smallEpoch = new SigningCluster(4, 1).getEpoch();
+    Fetcher smallFetcher =
+        new Fetcher(
+            fixture.clock, fixture.outbox, fixture.random, smallEpoch, smallEpoch.getValidators());
+    int deadPeer = 3;
+    int previousPeer = -1;
+    for (int nowMs = 0; nowMs < 100 * timeoutMs; nowMs += timeoutMs / 2) {
+      fixture.clock.setTime(nowMs, 0);
+      if (previousPeer > 0 && previousPeer != deadPeer) {
+        smallFetcher.onAnswerEnd(previousPeer, false);
+      }
+      if (smallFetcher.pollReady()) {
+        smallFetcher.sendRequest(List.of(), /* leader= */ 1, new PeerMessage.ReplyRequest(1));
+        int peer = fixture.listener.outgoing.getLast().recipient();
+        assertThat(List.of(previousPeer, peer)).isNotEqualTo(List.of(deadPeer, deadPeer));
+        previousPeer = peer;
+      }
+    }
+  }
+
+  @Test
+  void theLastHelpfulPeerIsNotAskedAfterItsConnectionIsLost() {
+    sendRequest();
+    fetcher.onProgress(1);
+    fetcher.onAnswerEnd(1, true);
+    fetcher.onConnectionLost(1);
+
+    fetcher.sendRequest(List.of(), -1, new PeerMessage.ReplyRequest(1));
+
+    assertThat(fetcher.isExpected(1)).isFalse();
+  }
+
+  @Test
+  void aUsefulAnswerClosesEarlierRequests() {
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+    sendRequest();
+    assertThat(fetcher.isExpected(1)).isTrue();
+
+    fetcher.onAnswerEnd(2, true);
+
+    assertThat(fetcher.isExpected(1)).isFalse();
+  }
+
+  @Test
+  void oneLateAnswerDoublesTheTimeoutOnlyOnce() {
+    for (int i = 0; i < 4; i++) {
+      fetcher.sendRequest(List.of(i + 1), -1, new PeerMessage.ReplyRequest(1));
+      assertThat(isReadyAt(fixture.clock.getNowMs() + 2L * timeoutMs)).isTrue();
+      fetcher.onAnswerPart(1, 100);
+    }
+  }
+
   private void sendRequest() {
     ProposalRef root = fixture.cluster.getLaneGenesis(0);
     fetcher.sendRequest(

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.dissemination.lane;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -108,6 +109,43 @@ class SourceQuotasTest {
     lane.onCommitted(new LaneTip(successor.getRef(), fixture.cluster.certifyCommit(successor)));
 
     assertThat(pushBatch(relayParent, successor.getRef(), empty)).isTrue();
+  }
+
+  @Test
+  void aRelayForwardsABoundedAmountOfChunksThatAreNeverOrdered() {
+    long quotaCount = 3L * epoch.getParameters().laneWindowBytes() / Limits.CHUNK_BYTES;
+    int neighbor = 1;
+    TipGossip gossip = new TipGossip(fixture.clock, fixture.outbox, epoch, fixture.lanes);
+    while (!gossip.isNeighbor(neighbor)) {
+      neighbor++;
+    }
+    dissemination.onMessage(
+        neighbor,
+        new PeerMessage.RelaySubscription(lane.getCommittee().getEngine(), true),
+        List.of());
+
+    LongStream.range(0, 2 * quotaCount).forEach(this::pushFirstChunk);
+    assertThat(fixture.countSentMessages()).isEqualTo(quotaCount);
+
+    lane.onCommitted(
+        fixture.addBatch(
+            lane.getIndex(), fixture.cluster.createBundle(new StreamId(1, 0), 0, 1, JUNK_BYTES)));
+    pushFirstChunk(2 * quotaCount);
+    assertThat(fixture.countSentMessages()).isEqualTo(quotaCount + 1);
+  }
+
+  private void pushFirstChunk(long parentHeight) {
+    PeerMessage.PushedChunk chunk =
+        new PeerMessage.PushedChunk(
+            lane.getCommittee().getEngine(),
+            lane.getView(),
+            parentHeight + 1,
+            0,
+            Bytes.wrap(new byte[1]),
+            Bytes.EMPTY);
+    Bytes signature =
+        fixture.cluster.getEd25519Signer(lane.getLeader()).sign(chunk.createMessage(epoch));
+    dissemination.onMessage(lane.getLeader(), chunk.withSignature(signature), List.of());
   }
 
   /** Returns whether the lane then holds the batch. */

@@ -34,6 +34,9 @@ final class BlockFetcher {
   /** The highest block that is needed and has not been received. */
   private @Nullable ProposalRef target;
 
+  /** The target of the last request. */
+  private @Nullable ProposalRef requested;
+
   BlockFetcher(
       StepClock clock,
       Outbox outbox,
@@ -79,7 +82,8 @@ final class BlockFetcher {
         pollingEnd.restart(epoch.getTiming().blockTimeoutMs());
       }
     }
-    boolean isComplete = target == null;
+    // The source is not at fault if the blocks have meanwhile come from another peer.
+    boolean isComplete = target == null || requested == null || inbox.findGap(requested) == null;
     if (tip != null && inbox.addChain(response.blocks(), tip)) {
       fetcher.onProgress(sender);
 
@@ -88,11 +92,16 @@ final class BlockFetcher {
     fetcher.onAnswerEnd(sender, isComplete);
   }
 
+  void onConnectionLost(int member) {
+    fetcher.onConnectionLost(member);
+  }
+
   void poll(boolean isLeaderSilent) {
     updateTarget();
     boolean isDue =
         target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
     if (isDue && fetcher.pollReady()) {
+      requested = target;
       nextPoll.restart(epoch.getTiming().roundTripMs());
       // A vote waits for a short gap, and only the leader is known to be alive and to hold it.
       boolean asksLeader = !isLeaderSilent && inbox.getCommitLag() <= EngineConfig.PIPELINE_DEPTH;

@@ -272,6 +272,7 @@ public final class TopLayer extends TierHost {
 
   public void onConnectionLost(int member) {
     engine.onConnectionLost(member);
+    fetcher.onConnectionLost(member);
   }
 
   private void onBroadcast(int sender, GroupBroadcast broadcast) {
