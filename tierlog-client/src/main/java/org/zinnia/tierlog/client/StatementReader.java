@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 
 /**
  * Derives a member's past balances from certified data alone. Replicas keep only the latest state,
@@ -71,7 +72,8 @@ public final class StatementReader {
    * paymentSink}, and returns all of its accounts. Before it joined or opened one, that has the
    * balance 0. It blocks, so it must not run in a client's callback.
    *
-   * @throws IllegalArgumentException if the log has not reached {@code endIndex}
+   * @throws IllegalArgumentException if the log has not reached {@code endIndex}, or if an
+   *     application jar has run since {@code firstIndex}
    */
   public static List<AccountStatement> readStatement(
       TierlogClient client,
@@ -118,10 +120,11 @@ public final class StatementReader {
     if (accountCount > 0) {
       reader.readAccounts(new AccountRange(member, 0, accountCount - 1), _ -> {});
     }
-    if (AccountId.allowsOpenedAccounts(configuration)) {
+    if (ApplicationHistory.create(client.getCluster().getEpochs()).hasHadSettings()) {
       reader.readAccounts(
           new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
     }
+    reader.checkLedgerPeriod();
     reader.readPayments(paymentSink, onPage);
     return reader.listStatements(client.findJoiningBoundary(member).logSize());
   }
@@ -155,6 +158,10 @@ public final class StatementReader {
         value,
         member,
         Instant.ofEpochMilli(joining.timestampMs()));
+    Checkpoint lastReturn = findLastReturnToLedger(client);
+    if (lastReturn != null && timeMs < lastReturn.timestampMs()) {
+      throw createJarPeriodException(lastReturn);
+    }
     return index;
   }
 
@@ -163,6 +170,31 @@ public final class StatementReader {
    */
   public static long resolveIndex(TierlogClient client, String name, String value) {
     return resolveIndex(client, 0, name, value);
+  }
+
+  private static @Nullable Checkpoint findLastReturnToLedger(TierlogClient client) {
+    return ApplicationHistory.create(client.getCluster().getEpochs()).findLastReturnToLedger();
+  }
+
+  private static IllegalArgumentException createJarPeriodException(Checkpoint lastReturn) {
+    return new IllegalArgumentException(
+        "a statement needs the built-in ledger from its start to the present, but an application jar ran until index %d at %s"
+            .formatted(lastReturn.logSize(), Instant.ofEpochMilli(lastReturn.timestampMs())));
+  }
+
+  /**
+   * A jar can change balances without an instruction, so the index at which its period ends denotes
+   * several states. A statement may end there only if that is the present. The boundaries reach the
+   * accounts' states only after those have been read.
+   */
+  private void checkLedgerPeriod() {
+    LogReader.checkLedger(client.getCluster().getConfiguration().application().jarSha256() == null);
+    Checkpoint lastReturn = findLastReturnToLedger(client);
+    if (lastReturn != null
+        && (firstIndex < lastReturn.logSize()
+            || (endIndex == lastReturn.logSize() && endIndex < client.getFloor()))) {
+      throw createJarPeriodException(lastReturn);
+    }
   }
 
   private void readAccounts(AccountRange range, IntConsumer onAccounts) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.proof;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -47,6 +48,31 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
       }
     }
     return recorded == null || recorded.jarSha256() == null;
+  }
+
+  /** Returns the last boundary at which the built-in ledger has replaced a jar, or null. */
+  public @Nullable Checkpoint findLastReturnToLedger() {
+    Checkpoint lastReturn = null;
+    ApplicationSpec current = genesis.application();
+    for (OrderCertificate boundary : boundaries) {
+      ApplicationSpec next = findApplication(boundary.checkpoint());
+      if (next != null) {
+        if (current != null && current.jarSha256() != null && next.jarSha256() == null) {
+          lastReturn = boundary.checkpoint();
+        }
+        current = next;
+      }
+    }
+    return lastReturn;
+  }
+
+  /** Returns whether the genesis or any record has an application setting. */
+  public boolean hasHadSettings() {
+    return Stream.concat(
+            Stream.ofNullable(genesis.application()),
+            boundaries.stream()
+                .flatMap(boundary -> Stream.ofNullable(findApplication(boundary.checkpoint()))))
+        .anyMatch(application -> !application.settings().isEmpty());
   }
 
   /** Returns the height of the last record that changed the application or its settings, or 0. */
