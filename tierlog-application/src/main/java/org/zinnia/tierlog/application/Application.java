@@ -38,6 +38,13 @@ public interface Application {
   OutcomeCode executeInstruction(Instruction instruction, BlockContext context);
 
   /**
+   * Runs after the rollback of a rejected instruction, to emit events that tell its parties. Its
+   * writes are rolled back too. The payload's position is as {@link #executeInstruction} has left
+   * it.
+   */
+  default void onRejection(Instruction instruction, OutcomeCode outcome, BlockContext context) {}
+
+  /**
    * Runs after the instructions of every block, including an empty one. Its work must be bounded,
    * since every later outcome waits for it. A {@link RuntimeException} rolls back the call's writes
    * and events, and execution continues.

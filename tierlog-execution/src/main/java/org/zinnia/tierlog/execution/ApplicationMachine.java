@@ -23,6 +23,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
 import org.zinnia.tierlog.runtime.state.ChunkVerifier;
@@ -45,6 +46,7 @@ public final class ApplicationMachine implements StateMachine {
   private @Nullable ApplicationRuntime runtime;
   private boolean isConfigurationDue = true;
   private long timestampMs;
+  private long logSize;
   private final List<FeedLeaf> events = new ArrayList<>();
   private long exceptionCount;
 
@@ -104,7 +106,7 @@ public final class ApplicationMachine implements StateMachine {
             this::logException);
     runtime = started;
     idleState = null;
-    started.beginBlock(timestampMs);
+    started.beginBlock(timestampMs, logSize);
     if (isConfigurationDue) {
       isConfigurationDue = false;
       events.addAll(started.applyConfiguration(converted));
@@ -140,10 +142,11 @@ public final class ApplicationMachine implements StateMachine {
   }
 
   @Override
-  public void beginBlock(long blockTimestampMs) {
+  public void beginBlock(long blockTimestampMs, long firstIndex) {
+    logSize = firstIndex;
     // The genesis is applied at time 0, and an override at the time of its first block.
     timestampMs = override == null ? 0 : blockTimestampMs;
-    callRuntime(Function.identity()).beginBlock(blockTimestampMs);
+    callRuntime(Function.identity()).beginBlock(blockTimestampMs, firstIndex);
     timestampMs = blockTimestampMs;
   }
 
@@ -153,6 +156,7 @@ public final class ApplicationMachine implements StateMachine {
     for (ByteBuffer payload : Bytes.createReadOnlyViews(instructions)) {
       converted.add(new Instruction(firstIndex + converted.size(), member, payload));
     }
+    logSize = firstIndex + instructions.size();
     return callRuntime(current -> current.executeInstructions(converted));
   }
 
@@ -170,11 +174,12 @@ public final class ApplicationMachine implements StateMachine {
 
   @Override
   public void applyConfiguration(Configuration next) {
-    applyConfiguration(next, timestampMs);
+    applyConfiguration(next, timestampMs, logSize);
   }
 
   /** Applies {@code next} after a block that another state machine has executed. */
-  public void applyConfiguration(Configuration next, long blockTimestampMs) {
+  public void applyConfiguration(Configuration next, long blockTimestampMs, long blockEndIndex) {
+    logSize = blockEndIndex;
     configuration = next;
     timestampMs = blockTimestampMs;
     scheduleConfiguration();
@@ -227,8 +232,9 @@ public final class ApplicationMachine implements StateMachine {
 
     @Override
     public MerkleAccumulator getFeed(int member) {
-      return FeedBatch.decodeAccumulator(
-          state.getValue(FeedBatch.ACCUMULATORS, FeedBatch.createAccumulatorKey(member)));
+      return FeedHead.parseRow(
+              state.getValue(FeedBatch.ACCUMULATORS, FeedBatch.createAccumulatorKey(member)))
+          .accumulator();
     }
 
     @Override

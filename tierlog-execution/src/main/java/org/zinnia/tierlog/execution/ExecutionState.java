@@ -93,7 +93,7 @@ public final class ExecutionState {
     long firstIndex = logSize;
     byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
     machine.overrideApplication(RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()));
-    machine.beginBlock(checkpoint.timestampMs());
+    machine.beginBlock(checkpoint.timestampMs(), firstIndex);
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);

@@ -36,6 +36,7 @@ public final class SettlementLedger implements StateMachine {
 
   private @Nullable ApplicationSpec override;
   private long blockTimestampMs;
+  private long logSize;
 
   /** Creates the state machine of a cluster that pins no jar. */
   public SettlementLedger(Genesis genesis) {
@@ -107,17 +108,19 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
-  public void beginBlock(long timestampMs) {
+  public void beginBlock(long timestampMs, long firstIndex) {
+    logSize = firstIndex;
     blockTimestampMs = timestampMs;
     if (machine == null) {
       getLegacy().beginBlock(timestampMs);
     } else {
-      machine.beginBlock(timestampMs);
+      machine.beginBlock(timestampMs, firstIndex);
     }
   }
 
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
+    logSize = firstIndex + instructions.size();
     return machine == null
         ? getLegacy().executeInstructions(member, instructions)
         : machine.executeInstructions(firstIndex, member, instructions);
@@ -141,7 +144,7 @@ public final class SettlementLedger implements StateMachine {
       machine.overrideApplication(override);
       legacy = null;
     }
-    machine.applyConfiguration(configuration, blockTimestampMs);
+    machine.applyConfiguration(configuration, blockTimestampMs, logSize);
   }
 
   @Override

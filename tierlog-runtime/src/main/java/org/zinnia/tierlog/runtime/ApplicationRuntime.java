@@ -51,6 +51,7 @@ public final class ApplicationRuntime {
   private final AbortSignal abortSignal = new AbortSignal();
   private Instance instance;
   private long timestampMs;
+  private long logSize;
 
   /** Stays true after a call that has thrown. */
   private boolean hasUnfinishedCall;
@@ -97,12 +98,14 @@ public final class ApplicationRuntime {
     instance.context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ false);
     instance.application.applyConfiguration(instance.context);
     instance.context.commitTransaction();
-    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, state);
+    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, logSize, state);
     endCall();
     return batches;
   }
 
-  public void beginBlock(long blockTimestampMs) {
+  /** {@code firstIndex} is the size of the log before the block. */
+  public void beginBlock(long blockTimestampMs, long firstIndex) {
+    logSize = firstIndex;
     timestampMs = blockTimestampMs;
   }
 
@@ -120,6 +123,7 @@ public final class ApplicationRuntime {
         codes[index] = (byte) executeInstruction(instructions.get(index)).code();
       }
     }
+    logSize += codes.length;
     endCall();
     return codes;
   }
@@ -147,10 +151,21 @@ public final class ApplicationRuntime {
     }
     if (outcome.isRejection()) {
       context.rollBackTransaction();
+      notifyRejection(instruction, outcome);
     } else {
       context.commitTransaction();
     }
     return outcome;
+  }
+
+  private void notifyRejection(Instruction instruction, OutcomeCode outcome) {
+    try {
+      instance.application.onRejection(instruction, outcome, instance.context);
+      instance.context.commitOnlyEvents();
+    } catch (RuntimeException e) {
+      reportException(instruction.index(), e);
+      instance.context.rollBackTransaction();
+    }
   }
 
   /** Runs the end-of-block hook as one transaction, and returns the events of the block. */
@@ -165,7 +180,7 @@ public final class ApplicationRuntime {
       reportException(FeedEvent.NO_INDEX, e);
       context.rollBackTransaction();
     }
-    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, state);
+    List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, logSize, state);
     endCall();
     return batches;
   }

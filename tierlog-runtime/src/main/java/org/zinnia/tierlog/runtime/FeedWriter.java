@@ -8,9 +8,9 @@ import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
@@ -30,12 +30,16 @@ final class FeedWriter {
     byte[] payload = NO_BYTES;
   }
 
+  /** {@code lastIndex} is the index of the last event, or {@link FeedEvent#NO_INDEX}. */
+  private record EncodedEvents(Bytes bytes, long lastIndex) {}
+
   /** One member's committed events of the current block. */
   private static final class MemberEvents {
-    final List<Bytes> batches = new ArrayList<>();
+    final List<EncodedEvents> batches = new ArrayList<>();
     byte[] buffer = NO_BYTES;
     int byteCount;
     long lastIndex;
+    long lastEventIndex;
 
     void appendEvent(PendingEvent event) {
       int maxBytes = FeedEvent.MAX_HEADER_BYTES + event.payload.length;
@@ -49,10 +53,11 @@ final class FeedWriter {
           FeedEvent.writeEvent(
               buffer, byteCount, lastIndex, event.index, event.typeId, event.payload);
       lastIndex = Math.max(lastIndex, event.index);
+      lastEventIndex = event.index;
     }
 
     void endBatch() {
-      batches.add(Bytes.wrap(Arrays.copyOf(buffer, byteCount)));
+      batches.add(new EncodedEvents(Bytes.wrap(Arrays.copyOf(buffer, byteCount)), lastEventIndex));
       buffer = buffer.length <= MAX_REUSED_BUFFER_BYTES ? buffer : NO_BYTES;
       byteCount = 0;
       lastIndex = 0;
@@ -94,7 +99,7 @@ final class FeedWriter {
   }
 
   /** Ends the batch of each member that has events, and returns the batches in member order. */
-  List<FeedLeaf> flushBatches(long timestampMs, MerkleState state) {
+  List<FeedLeaf> flushBatches(long timestampMs, long logSize, MerkleState state) {
     List<FeedLeaf> leaves = new ArrayList<>();
     for (int member = 0; member < eventsByMember.length; member++) {
       MemberEvents events = eventsByMember[member];
@@ -103,15 +108,18 @@ final class FeedWriter {
       }
       events.endBatch();
       byte[] key = FeedBatch.createAccumulatorKey(member);
-      MerkleAccumulator feed =
-          FeedBatch.decodeAccumulator(state.getValue(FeedBatch.ACCUMULATORS, key));
-      for (Bytes encodedEvents : events.batches) {
-        FeedBatch batch = new FeedBatch(member, timestampMs, encodedEvents);
-        leaves.add(new FeedLeaf(feed, batch, batch.computeLeafHash()));
-        feed = feed.appendLeaf(leaves.getLast().hash());
+      FeedHead head = FeedHead.parseRow(state.getValue(FeedBatch.ACCUMULATORS, key));
+      for (EncodedEvents encoded : events.batches) {
+        long lastPosition =
+            encoded.lastIndex() == FeedEvent.NO_INDEX ? logSize : encoded.lastIndex();
+        FeedBatch batch =
+            new FeedBatch(member, timestampMs, head.endIndex(), lastPosition + 1, encoded.bytes());
+        leaves.add(new FeedLeaf(head.accumulator(), batch, batch.computeLeafHash()));
+        head =
+            new FeedHead(head.accumulator().appendLeaf(leaves.getLast().hash()), batch.endIndex());
       }
       events.batches.clear();
-      state.replaceValue(FeedBatch.ACCUMULATORS, key, feed.toBytes().toArray());
+      state.replaceValue(FeedBatch.ACCUMULATORS, key, head.toBytes().toArray());
     }
     return leaves;
   }

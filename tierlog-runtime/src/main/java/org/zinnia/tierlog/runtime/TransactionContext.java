@@ -48,6 +48,11 @@ final class TransactionContext implements BlockContext, State {
     feeds.commitEvents();
   }
 
+  void commitOnlyEvents() {
+    undoLog.restoreValues(state);
+    feeds.commitEvents();
+  }
+
   void rollBackTransaction() {
     undoLog.restoreValues(state);
     feeds.rollBackEvents();

@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.SchemaTable;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
 import org.zinnia.tierlog.runtime.testkit.ApplicationTester;
@@ -228,11 +229,12 @@ class ApplicationRuntimeTest {
     MerkleTree tree = new MerkleTree(batches.stream().map(FeedBatch::computeLeafHash).toList());
     byte[] key = FeedBatch.createAccumulatorKey(1);
     assertThat(tester.listRows(Query.selectKey(FeedBatch.ACCUMULATORS, key)))
-        .containsExactly(new Row(key, tree.getAccumulator(2).toBytes().toArray()));
+        .containsExactly(new Row(key, new FeedHead(tree.getAccumulator(2), 5).toBytes().toArray()));
     assertThat(batches)
         .flatMap(FeedBatch::decodeEvents)
         .map(FeedEvent::index)
         .containsExactly(0L, 2L, 4L);
+    assertThat(batches).map(FeedBatch::previousEndIndex).containsExactly(0L, 3L);
     assertThat(SchemaTable.decodeRows(tester.listRows(Query.selectAll(SchemaTable.TABLE))))
         .isEqualTo(ScriptedApplication.SCHEMA);
   }

@@ -72,11 +72,12 @@ record EventFile(Disk disk, long height) {
                   own,
                   (out, leaf) ->
                       out.write(leaf.hash())
-                          .writeInt(Long.BYTES + leaf.batch().encodedEvents().getLength()));
+                          .writeInt(
+                              FeedBatch.HEADER_BYTES + leaf.batch().encodedEvents().getLength()));
       endOffset = addFrame(parts, endOffset, List.of(hashes.toBytes()));
       for (FeedLeaf leaf : own) {
-        Bytes timestamp = new Encoder(Long.BYTES).writeLong(leaf.batch().timestampMs()).toBytes();
-        endOffset = addFrame(parts, endOffset, List.of(timestamp, leaf.batch().encodedEvents()));
+
+        endOffset = addFrame(parts, endOffset, List.of(leaf.batch().toBytes()));
       }
     }
     parts.addAll(0, Frame.encode(offset, _ -> {}, List.of(directory.toBytes())));
@@ -132,14 +133,9 @@ record EventFile(Disk disk, long height) {
   }
 
   /** Returns null if the batch is damaged. */
-  @Nullable FeedBatch findBatch(int member, long offset) {
+  @Nullable FeedBatch findBatch(long offset) {
     Bytes payload = findFrame(offset);
-    return payload == null
-        ? null
-        : new FeedBatch(
-            member,
-            new Decoder(payload).readLong(),
-            payload.slice(Long.BYTES, payload.getLength() - Long.BYTES));
+    return payload == null ? null : Decoder.decodeAll(payload, FeedBatch::decode);
   }
 
   private @Nullable Bytes findFrame(long offset) {

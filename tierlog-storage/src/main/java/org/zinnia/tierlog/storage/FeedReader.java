@@ -41,8 +41,7 @@ final class FeedReader implements EventStore.Reader {
     FeedBatch batch =
         section
             .file()
-            .findBatch(
-                member, section.offsets().get((int) (number - section.previous().leafCount())));
+            .findBatch(section.offsets().get((int) (number - section.previous().leafCount())));
     if (batch == null) {
       throw describeMissingBatch(number);
     }

@@ -39,7 +39,8 @@ class EventFilesTest {
       leaves.add(new ArrayList<>());
       for (int count = height == 0 ? 0 : random.nextInt(8); count > 0; count--) {
         int member = random.nextInt(100) == 0 ? 2 : random.nextInt(4) / 3;
-        FeedBatch batch = new FeedBatch(member, height, Bytes.encodeUtf8("x".repeat(count)));
+        FeedBatch batch =
+            new FeedBatch(member, height, 0, height, Bytes.encodeUtf8("x".repeat(count)));
         leaves.getLast().add(new FeedLeaf(current.get(member), batch, batch.computeLeafHash()));
         current.set(member, current.get(member).appendLeaf(batch.computeLeafHash()));
       }

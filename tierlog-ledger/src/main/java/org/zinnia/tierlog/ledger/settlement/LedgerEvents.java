@@ -5,36 +5,36 @@ import java.util.BitSet;
 import java.util.List;
 import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.EventType;
+import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 
 /**
  * Emits the ledger's events. Every instruction that is not rejected notifies each of its parties.
  */
 final class LedgerEvents {
-  /** The instruction concerns the member's accounts. It and its outcome say how. */
-  static final EventType EXECUTED = new EventType(0, "executed");
-
-  /** The payload is the id of the reservation. */
-  static final EventType RESERVATION_EXPIRED = new EventType(1, "reservation_expired");
 
   private static final byte[] NO_PAYLOAD = new byte[0];
 
   private LedgerEvents() {}
 
   static void emitExecuted(BlockContext context, int firstMember, int secondMember) {
-    context.emitEvent(firstMember, EXECUTED, NO_PAYLOAD);
+    context.emitEvent(firstMember, LedgerEventTypes.EXECUTED, NO_PAYLOAD);
     if (secondMember != firstMember) {
-      context.emitEvent(secondMember, EXECUTED, NO_PAYLOAD);
+      context.emitEvent(secondMember, LedgerEventTypes.EXECUTED, NO_PAYLOAD);
     }
   }
 
   static void emitExecuted(BlockContext context, List<Leg> legs) {
-    emitToParties(context, legs, EXECUTED, NO_PAYLOAD);
+    emitToParties(context, legs, LedgerEventTypes.EXECUTED, NO_PAYLOAD);
+  }
+
+  static void emitRejected(BlockContext context, int member, int outcomeCode) {
+    context.emitEvent(member, LedgerEventTypes.TRANSFER_REJECTED, new byte[] {(byte) outcomeCode});
   }
 
   static void emitExpired(BlockContext context, long reservationId, List<Leg> legs) {
     byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(reservationId).array();
-    emitToParties(context, legs, RESERVATION_EXPIRED, payload);
+    emitToParties(context, legs, LedgerEventTypes.RESERVATION_EXPIRED, payload);
   }
 
   private static void emitToParties(

@@ -5,6 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Application;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.BlockContext;
@@ -15,10 +16,12 @@ import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Dispatches the ledger's instructions and hooks to their rules. */
 final class SettlementApplication implements Application {
@@ -34,7 +37,7 @@ final class SettlementApplication implements Application {
   static final Schema SCHEMA =
       new Schema(
           Stream.of(OUTCOME_CODES).filter(Objects::nonNull).toList(),
-          List.of(LedgerEvents.EXECUTED, LedgerEvents.RESERVATION_EXPIRED),
+          LedgerEventTypes.listTypes(),
           LedgerTables.listTables());
 
   private final List<MemberInfo> members;
@@ -87,11 +90,42 @@ final class SettlementApplication implements Application {
     return OUTCOME_CODES[outcome.getCode()];
   }
 
-  private Outcome executeLedgerInstruction(Instruction instruction, BlockContext context) {
+  /** Anyone can write a transfer that names another payer, so that has no event. */
+  @Override
+  public void onRejection(Instruction instruction, OutcomeCode outcome, BlockContext context) {
+    ByteBuffer payload = instruction.payload();
+    if (outcome.code() == Outcome.MALFORMED.getCode()
+        || outcome.code() == Outcome.NOT_PAYER_MEMBER.getCode()) {
+      return;
+    }
+    if (TransferRules.isPlain(payload)) {
+      LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
+      notifyPayee(payload.getInt(Transfer.PAYEE_MEMBER_OFFSET), instruction, outcome, context);
+    } else if (parseInstruction(instruction) instanceof LedgerInstruction.LinkedTransfers linked) {
+      linked.legs().stream()
+          .mapToInt(leg -> leg.payee().member())
+          .distinct()
+          .forEach(payee -> notifyPayee(payee, instruction, outcome, context));
+      LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
+    }
+  }
+
+  private void notifyPayee(
+      int payee, Instruction instruction, OutcomeCode outcome, BlockContext context) {
+    if (payee != instruction.member() && payee >= 0 && payee < members.size()) {
+      LedgerEvents.emitRejected(context, payee, outcome.code());
+    }
+  }
+
+  private static @Nullable LedgerInstruction parseInstruction(Instruction instruction) {
     byte[] header = new byte[Math.min(instruction.payload().limit(), LedgerInstruction.MAX_BYTES)];
     instruction.payload().get(0, header);
+    return LedgerInstruction.tryParse(Bytes.wrap(header));
+  }
+
+  private Outcome executeLedgerInstruction(Instruction instruction, BlockContext context) {
     int signer = instruction.member();
-    return switch (LedgerInstruction.tryParse(Bytes.wrap(header))) {
+    return switch (parseInstruction(instruction)) {
       case null -> Outcome.MALFORMED;
       case LedgerInstruction.OpenAccount open -> accounts.openAccount(context, signer, open);
       case LedgerInstruction.CloseAccount close ->

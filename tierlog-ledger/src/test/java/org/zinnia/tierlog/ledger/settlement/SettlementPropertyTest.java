@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Leg;
@@ -139,7 +140,7 @@ class SettlementPropertyTest {
     List<Long> expiredIds =
         result.events().stream()
             .flatMap(batch -> batch.decodeEvents().stream())
-            .filter(event -> event.typeId() == LedgerEvents.RESERVATION_EXPIRED.id())
+            .filter(event -> event.typeId() == LedgerEventTypes.RESERVATION_EXPIRED.id())
             .map(event -> event.payload().asByteBuffer().getLong())
             .distinct()
             .sorted()

@@ -3,7 +3,6 @@ package org.zinnia.tierlog.protocol.state;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.Table;
@@ -22,13 +21,24 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
  * certified state. Consecutive leaf indexes up to the certified leaf count therefore prove that no
  * event is missing, at a cost that does not depend on other members' traffic.
  *
+ * <p>The <em>position</em> of an event is the index of its instruction, or for a hook that of the
+ * log's next instruction. Positions never decrease, so the two indexes prove where a feed continues
+ * from any log index, without an earlier batch.
+ *
+ * @param previousEndIndex the {@code endIndex} of the member's previous batch, or 0
+ * @param endIndex 1 above the position of the last event, which every event of a hook shares
  * @param encodedEvents the concatenated {@link FeedEvent}s
  */
-public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) implements Encodable {
+public record FeedBatch(
+    int member, long timestampMs, long previousEndIndex, long endIndex, Bytes encodedEvents)
+    implements Encodable {
   /** The limit on {@code encodedEvents}. A block with more has several batches for the member. */
   public static final int MAX_BYTES = 256 << 10;
 
-  /** Each member's encoded accumulator. A member without events has no row. */
+  /** The encoded size without {@code encodedEvents}. */
+  public static final int HEADER_BYTES = 2 * Integer.BYTES + 3 * Long.BYTES;
+
+  /** Each member's {@link FeedHead}. A member without events has no row. */
   public static final Table ACCUMULATORS = new Table(Schema.MAX_ID + 2, "feeds", Integer.BYTES + 1);
 
   /** The constant last byte gives each accumulator a page of its own. */
@@ -40,15 +50,13 @@ public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) imple
     return Query.selectKey(ACCUMULATORS, createAccumulatorKey(member));
   }
 
-  /** Decodes the value of a member's row, which is null if there is none. */
-  public static MerkleAccumulator decodeAccumulator(byte @Nullable [] value) {
-    return value == null
-        ? MerkleAccumulator.EMPTY
-        : Decoder.decodeAll(Bytes.wrap(value), MerkleAccumulator::decode);
-  }
-
   public static FeedBatch decode(Decoder decoder) {
-    return new FeedBatch(decoder.readInt(), decoder.readLong(), decoder.readBytes(MAX_BYTES));
+    return new FeedBatch(
+        decoder.readInt(),
+        decoder.readLong(),
+        decoder.readLong(),
+        decoder.readLong(),
+        decoder.readBytes(MAX_BYTES));
   }
 
   public List<FeedEvent> decodeEvents() {
@@ -61,12 +69,21 @@ public record FeedBatch(int member, long timestampMs, Bytes encodedEvents) imple
     return events;
   }
 
+  public long getPosition(FeedEvent event) {
+    return event.index() == FeedEvent.NO_INDEX ? endIndex - 1 : event.index();
+  }
+
   public Hash computeLeafHash() {
     return LeafKind.FEED_BATCH.hashLeaf(toBytes());
   }
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.writeInt(member).writeLong(timestampMs).writeBytes(encodedEvents);
+    encoder
+        .writeInt(member)
+        .writeLong(timestampMs)
+        .writeLong(previousEndIndex)
+        .writeLong(endIndex)
+        .writeBytes(encodedEvents);
   }
 }

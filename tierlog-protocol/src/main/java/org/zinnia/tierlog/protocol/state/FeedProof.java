@@ -61,7 +61,7 @@ public record FeedProof(
   private MerkleAccumulator verifyAccumulator(int member, Hash applicationDigest) {
     List<Row> rows =
         accumulator.verifyAllRows(FeedBatch.selectAccumulator(member), applicationDigest);
-    return FeedBatch.decodeAccumulator(rows.isEmpty() ? null : rows.getFirst().getValue());
+    return FeedHead.parseRow(rows.isEmpty() ? null : rows.getFirst().getValue()).accumulator();
   }
 
   @Override

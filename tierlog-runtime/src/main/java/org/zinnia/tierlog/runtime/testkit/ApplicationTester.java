@@ -155,7 +155,7 @@ public final class ApplicationTester {
 
   private StepResult runStep(
       ApplicationRuntime target, Function<ApplicationRuntime, StepResult> step) {
-    target.beginBlock(timestampMs);
+    target.beginBlock(timestampMs, logSize);
     FutureTask<StepResult> task = new FutureTask<>(() -> step.apply(target));
     Thread.ofPlatform().daemon().start(task);
     try {
