@@ -32,18 +32,20 @@ final class BenchStagesCommand implements Callable<Integer> {
 
   private static String formatBreakdown(StageBreakdown breakdown) {
     StringBuilder text =
-        new StringBuilder("stage            samples  mean ms   p50 ms   p99 ms   max ms\n");
+        new StringBuilder(
+            "stage            samples  mean ms   p50 ms   p99 ms   max ms  tail ms\n");
     for (StageBreakdown.Stage stage : breakdown.stages()) {
       text.append(
           String.format(
               Locale.ROOT,
-              "%-15s %,8d %,8.0f %,8d %,8d %,8d%n",
+              "%-15s %,8d %,8.0f %,8d %,8d %,8d %,8.0f%n",
               stage.name(),
               stage.sampleCount(),
               stage.meanMs(),
               stage.p50Ms(),
               stage.p99Ms(),
-              stage.maxMs()));
+              stage.maxMs(),
+              stage.tailMeanMs()));
     }
     return text.toString();
   }

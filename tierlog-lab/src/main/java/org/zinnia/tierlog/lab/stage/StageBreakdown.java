@@ -3,7 +3,9 @@ package org.zinnia.tierlog.lab.stage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +24,22 @@ import org.zinnia.tierlog.protocol.Checks;
  * @param stages in the order of the path, and then {@code total}
  */
 public record StageBreakdown(List<Stage> stages) {
-  /** A stage's durations, over the instructions for which both of its ends were recorded. */
+  /** The tail is the slowest 2% of the instructions, whose median is the p99. */
+  private static final int TAIL_DIVISOR = 50;
+
+  /**
+   * A stage's durations, over the instructions for which both of its ends were recorded.
+   *
+   * @param tailMeanMs the mean among those 2% of them that have the longest total latency
+   */
   public record Stage(
-      String name, int sampleCount, double meanMs, long p50Ms, long p99Ms, long maxMs) {}
+      String name,
+      int sampleCount,
+      double meanMs,
+      long p50Ms,
+      long p99Ms,
+      long maxMs,
+      double tailMeanMs) {}
 
   /** Joins the lab's traces. Of repeated events, as after a resend, the earliest counts. */
   public static StageBreakdown readTraces(Path labRoot) throws IOException {
@@ -66,10 +81,15 @@ public record StageBreakdown(List<Stage> stages) {
     long[] durationsMs =
         paths.stream()
             .filter(path -> path.containsKey(start) && path.containsKey(end))
-            .mapToLong(path -> path.getOrDefault(end, 0L) - path.getOrDefault(start, 0L))
-            .sorted()
+            .sorted(
+                Comparator.comparingLong(
+                    path -> -computeDurationMs(path, TracePoint.SCHEDULED, TracePoint.VERIFIED)))
+            .mapToLong(path -> computeDurationMs(path, start, end))
             .toArray();
     int count = durationsMs.length;
+    double tailMeanMs =
+        LongStream.of(durationsMs).limit(Math.ceilDiv(count, TAIL_DIVISOR)).average().orElse(0);
+    Arrays.sort(durationsMs);
     return count == 0
         ? Optional.empty()
         : Optional.of(
@@ -79,6 +99,13 @@ public record StageBreakdown(List<Stage> stages) {
                 (double) LongStream.of(durationsMs).sum() / count,
                 durationsMs[Math.ceilDiv(count, 2) - 1],
                 durationsMs[(int) Math.ceilDiv(count * 99L, 100) - 1],
-                durationsMs[count - 1]));
+                durationsMs[count - 1],
+                tailMeanMs));
+  }
+
+  /** An instruction that has not reached {@code end} is slower than all that have. */
+  private static long computeDurationMs(
+      Map<TracePoint, Long> path, TracePoint start, TracePoint end) {
+    return path.getOrDefault(end, Long.MAX_VALUE) - path.getOrDefault(start, 0L);
   }
 }

@@ -44,8 +44,9 @@ class StageBreakdownTest {
     TraceFile otherEntry = TraceFile.openForReplica(lab, 4);
     for (InstructionId id : ids.subList(1, 3)) {
       bench.recordEvent(id, TracePoint.SCHEDULED, 1000);
-      bench.recordEvent(id, TracePoint.VERIFIED, 1500);
     }
+    bench.recordEvent(ids.get(1), TracePoint.VERIFIED, 1600);
+    bench.recordEvent(ids.get(2), TracePoint.VERIFIED, 1500);
     entry.recordEvent(ids.get(0), TracePoint.ENTERED, 900);
     entry.recordEvent(ids.get(1), TracePoint.ENTERED, 1020);
     entry.recordEvent(ids.get(2), TracePoint.ENTERED, 1040);
@@ -55,8 +56,8 @@ class StageBreakdownTest {
 
     assertThat(StageBreakdown.readTraces(lab).stages())
         .containsExactly(
-            new StageBreakdown.Stage("linger", 2, 30, 20, 40, 40),
-            new StageBreakdown.Stage("total", 2, 500, 500, 500, 500));
+            new StageBreakdown.Stage("linger", 2, 30, 20, 40, 40, 20),
+            new StageBreakdown.Stage("total", 2, 550, 500, 600, 600, 600));
   }
 
   @Test
