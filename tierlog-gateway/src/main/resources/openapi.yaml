@@ -264,6 +264,58 @@ paths:
         "200": { $ref: "#/components/responses/PaymentPages" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/statement-lines:
+    get:
+      operationId: followStatementLines
+      summary: Follow everything that the ledger does for one member from an index
+      parameters:
+        - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/FirstIndex"
+        - $ref: "#/components/parameters/EndIndex"
+      responses:
+        "200":
+          description: One page on each line. Pages without statement lines show progress.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [lines, next_index]
+                properties:
+                  lines:
+                    type: array
+                    items: { $ref: "#/components/schemas/StatementLine" }
+                  next_index: { $ref: "#/components/schemas/NextIndex" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/feed-page:
+    get:
+      operationId: getFeedPage
+      summary: Get a member's next events and instructions, with an offline proof that none is missing
+      parameters:
+        - $ref: "#/components/parameters/Member"
+        - name: cursor
+          in: query
+          description: A log index, or the `next_cursor` of the previous page.
+          schema: { type: string, default: "0" }
+        - name: first_epoch
+          in: query
+          description: How many epoch boundaries the caller has. The page omits them.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: The feed page file of docs/formats.md. At the end of the feed it has no events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [format, member, cursor, next_cursor]
+                properties:
+                  format: { type: string }
+                  member: { type: integer }
+                  cursor: { type: string }
+                  next_cursor: { type: string }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/members/{member}/statement:
     get:
       operationId: getStatement
@@ -554,6 +606,29 @@ components:
         expires_at: { $ref: "#/components/schemas/Expiry" }
         outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
         time: { $ref: "#/components/schemas/BlockTime" }
+    StatementLine:
+      type: object
+      description: |
+        See docs/reconciliation.md. Only a line with the outcome `settled` has moved money. An expiry
+        has the index of the next instruction, and is returned once the log has that.
+      required: [index, time, kind]
+      properties:
+        index: { $ref: "#/components/schemas/Index" }
+        id: { $ref: "#/components/schemas/InstructionId" }
+        time: { $ref: "#/components/schemas/BlockTime" }
+        kind:
+          type: string
+          enum: [transfer, open, close, fund, defund, linked, reserve, post, void, expiry]
+        outcome: { type: string }
+        payer: { $ref: "#/components/schemas/Account" }
+        payee: { $ref: "#/components/schemas/Account" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        currency:
+          type: string
+          description: Absent for the default currency while governance has not named it.
+        leg: { type: integer }
+        account: { $ref: "#/components/schemas/Account" }
+        reservation_id: { $ref: "#/components/schemas/Index" }
     Problem:
       type: object
       required: [title, status, detail]

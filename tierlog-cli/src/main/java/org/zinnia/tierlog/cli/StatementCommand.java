@@ -3,20 +3,18 @@ package org.zinnia.tierlog.cli;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
-import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.StatementBound;
 import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,52 +30,6 @@ import tools.jackson.core.JsonGenerator;
     description =
         "Print the member's certified balances as of a time or index, and the payments before.")
 final class StatementCommand implements Callable<Integer> {
-  @JsonInclude(JsonInclude.Include.NON_NULL)
-  record PaymentRow(
-      long index,
-      String id,
-      String time,
-      String payer,
-      String payee,
-      long amount,
-      String outcome,
-      @Nullable Integer leg,
-      @Nullable String currency) {
-    static final String CSV_HEADER = "index,id,time,payer,payee,amount,outcome";
-
-    PaymentRow(ExecutedPayment payment) {
-      this(
-          payment.entry().index(),
-          payment.entry().id().toString(),
-          Instant.ofEpochMilli(payment.timestampMs()).toString(),
-          payment.transfer().payer().toString(),
-          payment.transfer().payee().toString(),
-          payment.transfer().amount(),
-          payment.outcome().formatName(),
-          payment.leg() == null ? null : payment.leg().index(),
-          payment.leg() == null ? null : payment.leg().currency().toString());
-    }
-
-    String formatCsv(boolean hasCurrencies) {
-      return index
-          + ","
-          + id
-          + ","
-          + time
-          + ","
-          + payer
-          + ","
-          + payee
-          + ","
-          + amount
-          + ","
-          + outcome
-          + (hasCurrencies
-              ? "," + Objects.toString(leg, "") + "," + Objects.toString(currency, "")
-              : "");
-    }
-  }
-
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record AccountRow(String account, long opening, long closing, @Nullable String currency) {
     static final String CSV_HEADER = "account,opening,closing";
@@ -112,21 +64,22 @@ final class StatementCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
-      long endIndex =
+      StatementBound asOf =
           end == null
-              ? client.getFloor()
-              : StatementReader.resolveIndex(client, clientOptions.member, "--as-of", end);
-      long firstIndex =
+              ? StatementBound.createAtPresent(client.getFloor())
+              : StatementReader.resolveBound(client, clientOptions.member, "--as-of", end);
+      StatementBound since =
           start == null
-              ? endIndex
-              : StatementReader.resolveIndex(client, clientOptions.member, "--since", start);
-      Checks.checkRange("index of --as-of", endIndex, 0, client.getFloor());
-      Checks.checkRange("index of --since", firstIndex, 0, endIndex);
+              ? asOf
+              : StatementReader.resolveBound(client, clientOptions.member, "--since", start);
+      Checks.checkRange("index of --as-of", asOf.index(), 0, client.getFloor());
+      Checks.checkRange("index of --since", since.index(), 0, asOf.index());
       if (output.isJson) {
-        printJson(client, firstIndex, endIndex);
+        printJson(client, since, asOf);
       } else {
-        Configuration configuration = context.getEpochs().getLatestEpoch().getConfiguration();
-        printCsv(client, firstIndex, endIndex, AccountId.allowsOpenedAccounts(configuration));
+
+        printCsv(
+            client, since, asOf, ApplicationHistory.create(context.getEpochs()).hasHadSettings());
       }
       output.getOut().flush();
       return ExitCodes.SUCCESS;
@@ -135,41 +88,40 @@ final class StatementCommand implements Callable<Integer> {
 
   /** A ledger without settings has one currency and no legs, and its rows have no such columns. */
   private void printCsv(
-      TierlogClient client, long firstIndex, long endIndex, boolean hasCurrencies) {
+      TierlogClient client, StatementBound since, StatementBound asOf, boolean hasCurrencies) {
     PrintWriter out = output.getOut();
-    out.println(PaymentRow.CSV_HEADER + (hasCurrencies ? ",leg,currency" : ""));
+    out.println(hasCurrencies ? StatementRow.CSV_HEADER : StatementRow.SHORT_CSV_HEADER);
     Stream<AccountRow> accounts =
-        readRows(
-            client,
-            firstIndex,
-            endIndex,
-            row -> out.append(row.formatCsv(hasCurrencies)).append('\n'));
+        readRows(client, since, asOf, row -> out.append(row.formatCsv(hasCurrencies)).append('\n'));
     out.println();
     out.println(AccountRow.CSV_HEADER + (hasCurrencies ? ",currency" : ""));
     accounts.forEach(row -> out.append(row.formatCsv(hasCurrencies)).append('\n'));
   }
 
   /** The generator is not closed, since that would complete the document after a failed read. */
-  private void printJson(TierlogClient client, long firstIndex, long endIndex) {
+  private void printJson(TierlogClient client, StatementBound since, StatementBound asOf) {
     JsonGenerator json = Json.MAPPER.createGenerator(output.getOut());
     json.writeStartObject()
-        .writeNumberProperty("first_index", firstIndex)
-        .writeNumberProperty("end_index", endIndex)
+        .writeNumberProperty("first_index", since.index())
+        .writeNumberProperty("end_index", asOf.index())
         .writeArrayPropertyStart("payments");
-    Stream<AccountRow> accounts = readRows(client, firstIndex, endIndex, json::writePOJO);
+    Stream<AccountRow> accounts = readRows(client, since, asOf, json::writePOJO);
     json.writeEndArray().writeArrayPropertyStart("accounts");
     accounts.forEach(json::writePOJO);
     json.writeEndArray().writeEndObject().writeRaw('\n').flush();
   }
 
   private Stream<AccountRow> readRows(
-      TierlogClient client, long firstIndex, long endIndex, Consumer<PaymentRow> printRow) {
+      TierlogClient client,
+      StatementBound since,
+      StatementBound asOf,
+      Consumer<StatementRow> printRow) {
     return StatementReader.readStatement(
             client,
             clientOptions.member,
-            firstIndex,
-            endIndex,
-            payment -> printRow.accept(new PaymentRow(payment)))
+            since,
+            asOf,
+            line -> printRow.accept(new StatementRow(line)))
         .stream()
         .map(
             row ->

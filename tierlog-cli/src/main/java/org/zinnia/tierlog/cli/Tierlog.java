@@ -38,6 +38,7 @@ public final class Tierlog {
           QueryCommand.class,
           EventsCommand.class,
           StatementCommand.class,
+          FeedCommand.class,
           VerifyCommand.class,
           AuditCommand.class,
           ArchiveCommand.class,

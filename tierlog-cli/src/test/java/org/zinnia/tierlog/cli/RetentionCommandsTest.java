@@ -207,6 +207,16 @@ class RetentionCommandsTest {
         .isTrue();
     assertThat(runClient("events").err())
         .contains("the feed of member 0 before batch 2 is below the retention horizon");
+    for (String command : List.of("feed --from 1", "statement --since 0")) {
+      assertThat(runClient(command).err()).contains("the log now starts at index 2");
+    }
+
+    setRetention(0);
+    client.submit(createTransfer()).receipt().join();
+    assertThat(runClient("statement --since 2").assertSuccess().out())
+        .contains("\n2,0:0:2,", "0:0,998,997");
+    cluster.hideHistory(0);
+    assertThat(runClient("feed --from 2").assertSuccess().out()).contains("\n2,0:0:2,");
   }
 
   @Test

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -115,17 +118,39 @@ class SettlementDayTest {
     JsonNode statement = runAs(2, "statement --since 0 --json").parseJson();
     assertThat(joinFields(statement.get("accounts"), "account", "currency", "opening", "closing"))
         .containsExactly("2:0 EUR 1000 107", "2:1 EUR 1000 993", "2:5 USD 0 900");
-    assertThat(joinFields(statement.get("payments"), "payer", "payee", "amount"))
-        .containsExactly("2:1 2:0 7", "2:0 3:0 900", "3:5 2:5 990", "2:5 1:999999999 90");
+    assertThat(
+            joinFields(statement.get("payments"), "kind", "payer", "payee", "amount", "currency"))
+        .containsExactly(
+            "transfer 2:1 2:0 7 EUR",
+            "open    USD",
+            "reserve 2:0 3:0 900 EUR",
+            "reserve 3:5 2:5 990 USD",
+            "post 2:0 3:0 900 EUR",
+            "post 3:5 2:5 990 USD",
+            "defund 2:5 1:999999999 90 USD",
+            "linked 2:0 0:0 1 EUR",
+            "linked 2:5 3:5 1 USD");
+    assertThat(
+            joinFields(
+                runAs(3, "feed --json").parseJson().get("lines"),
+                "kind",
+                "account",
+                "currency",
+                "outcome"))
+        .containsSubsequence(
+            "open 3:5 USD opened",
+            "fund  USD settled",
+            "close 3:5 USD closed",
+            "linked  USD account_closed");
     // Bug 494: a gateway's quota did not count the opened accounts.
     assertThat(countOpenedAccounts(2)).containsExactly(1);
     // Bug 492: the CSV showed dollars and euros without a currency.
     assertThat(runAs(2, "statement --since 0").assertSuccess().out())
         .containsSubsequence(
-            "index,id,time,payer,payee,amount,outcome,leg,currency\n",
-            ",2:1,2:0,7,settled,,\n",
-            ",2:0,3:0,900,settled,0,EUR\n",
-            ",3:5,2:5,990,settled,1,USD\n",
+            "index,id,time,payer,payee,amount,outcome,leg,currency,kind,account,reservation_id\n",
+            ",2:1,2:0,7,settled,,EUR,transfer,,\n",
+            ",2:0,3:0,900,settled,0,EUR,post,," + id + "\n",
+            ",3:5,2:5,990,settled,1,USD,post,," + id + "\n",
             "account,opening,closing,currency\n",
             "2:1,1000,993,EUR\n2:5,0,900,USD\n");
     assertThat(
@@ -137,6 +162,40 @@ class SettlementDayTest {
                 .assertSuccess()
                 .out())
         .contains("7 from 2:1 to 2:0", "post reservation " + id + ": 900 EUR from 2:0 to 3:0 and");
+  }
+
+  @Test
+  void adjacentStatementsListEachReleaseOfAReservationOnce() throws Exception {
+    cluster = new GovernanceCluster(directory);
+    cluster.applyChanges("--app-setting default_currency=EUR");
+    Instant expiry = Instant.now().plusSeconds(60);
+    submitAndCheck(2, "--reserve --leg 2:0,3:0,5,EUR" + LATE_EXPIRY, Outcome.RESERVED);
+    submitAndCheck(2, "--reserve --leg 2:0,3:0,6,EUR --expires-at " + expiry, Outcome.RESERVED);
+    submitAndCheck(3, "--void 0", Outcome.VOIDED);
+    cluster.setClockOffsetMs(62_000);
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofMinutes(2),
+                () -> runAs(3, "read --reservation 1").out().contains("is not pending")))
+        .isTrue();
+
+    String voided = "2 void 0 5 EUR";
+    String expired = "3 expiry 1 6 EUR";
+    assertThat(listLines("--since 2")).containsExactly(voided, expired);
+    assertThat(listLines("--since 2 --as-of " + expiry)).containsExactly(voided);
+    assertThat(listLines("--since " + expiry)).containsExactly(expired);
+    assertThat(runAs(3, "feed --from 2").assertSuccess().out()).doesNotContain("expiry");
+
+    submitAndCheck(3, "--from 3:0 --to 2:0 --amount 7", Outcome.SETTLED);
+    assertThat(listLines("--since 2 --as-of 3")).containsExactly(voided);
+    assertThat(listLines("--since 3")).containsExactly(expired, "3 transfer  7 EUR");
+    assertThat(runAs(3, "feed --from 3").assertSuccess().out()).containsOnlyOnce("expiry");
+  }
+
+  private List<String> listLines(String bounds) {
+    JsonNode statement = runAs(3, "statement --json " + bounds).assertSuccess().parseJson();
+    return joinFields(
+        statement.get("payments"), "index", "kind", "reservation_id", "amount", "currency");
   }
 
   @Test

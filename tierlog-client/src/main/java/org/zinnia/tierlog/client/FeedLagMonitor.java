@@ -24,11 +24,15 @@ public final class FeedLagMonitor {
    * {@link System#nanoTime}. Blocks must be in log order.
    */
   public void recordRead(BlockBounds block, long startNs) {
+    recordRead(block.timestampMs(), startNs);
+  }
+
+  void recordRead(long blockTimeMs, long startNs) {
     long durationMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
     var _ =
         client.runOnLoop(
             () -> {
-              updateExcess(client.getReader(), block.timestampMs(), durationMs);
+              updateExcess(client.getReader(), blockTimeMs, durationMs);
               return CompletableFuture.completedFuture(true);
             });
   }

@@ -16,6 +16,8 @@ import org.zinnia.tierlog.protocol.proof.HorizonProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
+import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /**
@@ -99,13 +101,14 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
       case FollowRequest follow -> confirmIndex(follow.getFirstIndex(), firstIndex);
       case GetOutcomesRequest outcomes -> confirmIndex(outcomes.getIndex(), firstIndex);
       case ReadEventsRequest events -> {
-        long batchCount =
+        FeedHead head =
             WireBytes.decodeField(feed, FeedProof::decode)
-                .verifyBatchCount(events.getMember(), proof.summary().applicationDigest());
+                .verifyHead(events.getMember(), proof.summary().applicationDigest());
+        // The event of a hook can have the position of the first retained instruction.
         yield confirmClaim(
-            events.getFirstBatch() < batchCount,
-            "the feed of member " + events.getMember() + " before batch " + batchCount,
-            firstIndex);
+            FeedCursor.fromRequest(events).precedesHead(head),
+            "the feed of member " + events.getMember() + " before batch " + head.getBatchCount(),
+            Math.max(firstIndex, head.endIndex()));
       }
       default -> confirmClaim(false, "the requested data", firstIndex);
     };

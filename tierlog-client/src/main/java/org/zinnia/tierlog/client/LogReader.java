@@ -13,6 +13,7 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
@@ -222,6 +223,11 @@ final class LogReader {
   CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
     checkApplicationVersion();
     return startRead(executionWaitMs, attempt -> queries.readEvents(attempt, member, firstBatch));
+  }
+
+  CompletableFuture<FeedPage> readFeedPage(ReadEventsRequest request) {
+    checkApplicationVersion();
+    return startRead(executionWaitMs, attempt -> queries.readFeedPage(attempt, request));
   }
 
   private void checkApplicationVersion() {

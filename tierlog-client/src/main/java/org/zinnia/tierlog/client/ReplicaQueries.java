@@ -46,6 +46,7 @@ import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.EventPage;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedProof;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.StateProof;
@@ -345,6 +346,7 @@ final class ReplicaQueries {
   }
 
   CompletableFuture<Proven<AccountsProof.Result>> getAccounts(Attempt attempt, AccountRange range) {
+    long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
     GetBalanceRequest request =
         GetBalanceRequest.newBuilder()
             .setMember(range.member())
@@ -365,6 +367,8 @@ final class ReplicaQueries {
               summary.block().height(),
               range.member(),
               joiningHeight);
+          // An earlier state with the same log size may be that of a jar.
+          checkStateHeight(summary, changeHeight);
           return WireBytes.decodeField(proof, AccountsProof::decode)
               .verifyAccounts(range, summary.applicationDigest());
         });
@@ -408,7 +412,31 @@ final class ReplicaQueries {
         request,
         (proof, summary) ->
             WireBytes.decodeField(proof, FeedProof::decode)
-                .verifyBatches(member, firstBatch, summary.applicationDigest()));
+                .verifyBatches(
+                    member, FeedCursor.createAtBatch(firstBatch), summary.applicationDigest()));
+  }
+
+  /** The answer must reach the request's {@code min_index}, instead of the attempt's. */
+  CompletableFuture<FeedPage> readFeedPage(Attempt attempt, ReadEventsRequest request) {
+    return callCertified(
+        attempt.withMinIndex(request.getMinIndex()),
+        LogGrpc.getReadEventsMethod(),
+        request,
+        StateResponse::getOrderCertificate,
+        (response, checkpoint) -> {
+          StateSummary summary = verifySummary(response, checkpoint);
+          ClusterAccess.checkFloor(summary.logSize(), request.getMinIndex());
+          checkStateHeight(summary, request.getMinHeight());
+          return new FeedPage(request, response, checkpoint, summary, cluster.getEpochs().copy());
+        });
+  }
+
+  private static void checkStateHeight(StateSummary summary, long minHeight) {
+    InvalidProofException.checkProof(
+        summary.block().height() >= minHeight,
+        "the answer is stale: its state has height %d, expected at least %d",
+        summary.block().height(),
+        minHeight);
   }
 
   /** {@code verifyProof} receives the answer's proof and the certified summary. */

@@ -25,12 +25,14 @@ import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 
 /**
  * Derives a member's past balances from certified data alone. Replicas keep only the latest state,
- * so it reads that, and takes back every settled transfer since. It therefore reads the whole log
- * from the start of the statement to the present.
+ * so it reads that, and takes back every settled transfer since. It therefore reads the member's
+ * {@link PaymentFeed} from the start of the statement to the present.
  */
 public final class StatementReader {
   private final TierlogClient client;
   private final int member;
+  private final StatementBound start;
+  private final StatementBound end;
   private final long firstIndex;
   private final long endIndex;
 
@@ -60,11 +62,14 @@ public final class StatementReader {
     }
   }
 
-  private StatementReader(TierlogClient client, int member, long firstIndex, long endIndex) {
+  private StatementReader(
+      TierlogClient client, int member, StatementBound start, StatementBound end) {
     this.client = client;
     this.member = member;
-    this.firstIndex = firstIndex;
-    this.endIndex = endIndex;
+    this.start = start;
+    this.end = end;
+    this.firstIndex = start.index();
+    this.endIndex = end.index();
   }
 
   /**
@@ -109,6 +114,45 @@ public final class StatementReader {
       Consumer<ExecutedPayment> paymentSink,
       Runnable onPage,
       IntConsumer onOpenedAccounts) {
+    return readPages(
+        client,
+        member,
+        StatementBound.createAtIndex(firstIndex),
+        StatementBound.createAtIndex(endIndex),
+        page -> page.payments().forEach(paymentSink),
+        onPage,
+        onOpenedAccounts);
+  }
+
+  /** Passes everything between two bounds to {@code lineSink}, including what moves no money. */
+  public static List<AccountStatement> readStatement(
+      TierlogClient client,
+      int member,
+      StatementBound start,
+      StatementBound end,
+      Consumer<StatementLine> lineSink) {
+    StatementLineReader lines = new StatementLineReader(client, member);
+    return readPages(
+        client,
+        member,
+        start,
+        end,
+        page -> lines.readLines(page).forEach(lineSink),
+        () -> {},
+        _ -> {});
+  }
+
+  private static List<AccountStatement> readPages(
+      TierlogClient client,
+      int member,
+      StatementBound start,
+      StatementBound end,
+      Consumer<PaymentFeed.Page> pageSink,
+      Runnable onPage,
+      IntConsumer onOpenedAccounts) {
+    long firstIndex = start.index();
+    long endIndex = end.index();
+    long startTerm = client.getLatestTerm();
     if (client.getFloor() < endIndex) {
       client.refreshFloor().join();
     }
@@ -116,16 +160,20 @@ public final class StatementReader {
     Checks.checkRange("first index", firstIndex, 0, endIndex);
     Configuration configuration = client.getConfigurationWith(member).join();
     int accountCount = configuration.getMember(member).accountCount();
-    StatementReader reader = new StatementReader(client, member, firstIndex, endIndex);
+    StatementReader reader = new StatementReader(client, member, start, end);
     if (accountCount > 0) {
       reader.readAccounts(new AccountRange(member, 0, accountCount - 1), _ -> {});
     }
-    if (ApplicationHistory.create(client.getCluster().getEpochs()).hasHadSettings()) {
+    // Opened accounts and reservations need a setting.
+    boolean hasHadSettings =
+        ApplicationHistory.create(client.getCluster().getEpochs()).hasHadSettings();
+    if (hasHadSettings) {
       reader.readAccounts(
           new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
     }
     reader.checkLedgerPeriod();
-    reader.readPayments(paymentSink, onPage);
+    reader.readFeed(pageSink, onPage, hasHadSettings);
+    client.checkTerm(startTerm);
     return reader.listStatements(client.findJoiningBoundary(member).logSize());
   }
 
@@ -138,11 +186,18 @@ public final class StatementReader {
    *     express
    */
   public static long resolveIndex(TierlogClient client, int member, String name, String value) {
+    return resolveBound(client, member, name, value).index();
+  }
+
+  /** Like {@link #resolveIndex(TierlogClient, int, String, String)}, but keeps the time. */
+  public static StatementBound resolveBound(
+      TierlogClient client, int member, String name, String value) {
     if (value.matches("[0-9]{1,18}")) {
-      return Long.parseLong(value);
+      return StatementBound.createAtIndex(Long.parseLong(value));
     }
     long timeMs = Times.parseTimeMs(name, value);
-    long logTimeMs = client.refreshFloor().join().timestampMs();
+    Checkpoint latest = client.refreshFloor().join();
+    long logTimeMs = latest.timestampMs();
     Checks.checkArgument(
         timeMs < logTimeMs,
         "%s is %s, but the log has only reached %s",
@@ -162,7 +217,7 @@ public final class StatementReader {
     if (lastReturn != null && timeMs < lastReturn.timestampMs()) {
       throw createJarPeriodException(lastReturn);
     }
-    return index;
+    return new StatementBound(index, timeMs, latest.height());
   }
 
   /**
@@ -209,29 +264,47 @@ public final class StatementReader {
     }
   }
 
-  private void readPayments(Consumer<ExecutedPayment> paymentSink, Runnable onPage) {
-    PaymentReader payments = new PaymentReader(client, member);
+  private void readFeed(
+      Consumer<PaymentFeed.Page> pageSink, Runnable onPage, boolean hasReservations) {
     long limitIndex =
         groups.values().stream().mapToLong(group -> group.logSize).max().orElse(endIndex);
-    for (long index = firstIndex; index < limitIndex; ) {
-      onPage.run();
-      List<LogEntry> entries =
-          client
-              .readRange(index, Math.clamp(limitIndex - index, 1, Integer.MAX_VALUE))
-              .join()
-              .entries();
-      for (ExecutedPayment payment : payments.selectPayments(entries)) {
-        long paymentIndex = payment.entry().index();
-        if (paymentIndex < endIndex) {
-          paymentSink.accept(payment);
-        }
-        if (payment.outcome() == Outcome.SETTLED) {
-          Transfer transfer = payment.transfer();
-          revertChange(transfer.payer(), -transfer.amount(), paymentIndex);
-          revertChange(transfer.payee(), transfer.amount(), paymentIndex);
-        }
+    // The expiries directly before the end have its index, which the log may not have passed.
+    boolean needsLastExpiries = hasReservations && end.timeMs() >= 0 && !start.equals(end);
+    try (PaymentFeed feed =
+        new PaymentFeed(
+            client,
+            member,
+            firstIndex,
+            needsLastExpiries ? Math.max(limitIndex, endIndex + 1) : limitIndex,
+            needsLastExpiries ? end.height() : 0,
+            /* usesFollower= */ false)) {
+      for (long index = firstIndex;
+          index < limitIndex || (feed.hasNextPage() && !feed.isAtEnd()); ) {
+        onPage.run();
+        PaymentFeed.Page page = feed.readNextPage();
+        page.payments().forEach(this::revertPayment);
+        pageSink.accept(selectPeriod(page));
+        index = page.nextIndex();
       }
-      index += entries.size();
+      pageSink.accept(
+          selectPeriod(new PaymentFeed.Page(List.of(), feed.listPendingEvents(), endIndex)));
+    }
+  }
+
+  private PaymentFeed.Page selectPeriod(PaymentFeed.Page page) {
+    return new PaymentFeed.Page(
+        page.payments().stream().filter(payment -> payment.entry().index() < endIndex).toList(),
+        page.otherEvents().stream()
+            .filter(event -> end.followsEvent(event) && !start.followsEvent(event))
+            .toList(),
+        Math.min(page.nextIndex(), endIndex));
+  }
+
+  private void revertPayment(ExecutedPayment payment) {
+    if (payment.outcome() == Outcome.SETTLED) {
+      Transfer transfer = payment.transfer();
+      revertChange(transfer.payer(), -transfer.amount(), payment.entry().index());
+      revertChange(transfer.payee(), transfer.amount(), payment.entry().index());
     }
   }
 

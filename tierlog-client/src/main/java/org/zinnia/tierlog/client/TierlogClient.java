@@ -599,8 +599,7 @@ public final class TierlogClient implements AutoCloseable {
    * An unknown member may have joined since the last answer, so fresh certificates are fetched
    * before it is rejected.
    */
-  private <T> CompletableFuture<T> runForMember(
-      int member, Supplier<CompletableFuture<T>> operation) {
+  <T> CompletableFuture<T> runForMember(int member, Supplier<CompletableFuture<T>> operation) {
     return runOnLoop(
         () ->
             member < cluster.getConfiguration().memberships().size()
@@ -656,6 +655,15 @@ public final class TierlogClient implements AutoCloseable {
 
   long getLatestTerm() {
     return cluster.getLatestTerm();
+  }
+
+  /** Throws a {@link CompletionException} if a recovery plan has ended {@code term}. */
+  void checkTerm(long term) {
+    if (getLatestTerm() != term) {
+      throw new CompletionException(
+          new TierlogException(
+              "a recovery plan has resumed the log, so the indexes may hold other instructions; read them again"));
+    }
   }
 
   ClusterAccess getCluster() {

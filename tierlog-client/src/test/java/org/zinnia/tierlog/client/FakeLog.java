@@ -6,9 +6,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -39,15 +41,19 @@ import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.CheckpointProof;
+import org.zinnia.tierlog.protocol.proof.EntriesProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /**
  * The agreed log of a cluster whose every key the test holds. It commits each bundle at once, with
@@ -55,7 +61,17 @@ import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
  * size. Thread-safe.
  */
 public final class FakeLog {
-  private record OrderedRun(Run run, Bundle bundle) {}
+  private record OrderedRun(Run run, Bundle bundle) {
+    Stream<LogEntry> streamEntries() {
+      return IntStream.range(0, run.getInstructionCount())
+          .mapToObj(
+              offset ->
+                  new LogEntry(
+                      run.firstIndex() + offset,
+                      new InstructionId(bundle.getStream(), run.getFirstSequence() + offset),
+                      bundle.getInstruction(run.skippedCount() + offset)));
+    }
+  }
 
   private final List<List<OrderedRun>> blocks = new ArrayList<>();
   private final Map<StreamId, Long> nextSequences = new HashMap<>();
@@ -64,6 +80,7 @@ public final class FakeLog {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private Epoch epoch;
   private View view = View.FIRST;
+  private FakeFeeds feeds = FakeFeeds.EMPTY;
 
   /** A block's timestamp is its height plus this. */
   volatile long timeOffsetMs;
@@ -87,6 +104,7 @@ public final class FakeLog {
     copy.snapshots.addAll(snapshots);
     copy.boundaries.addAll(boundaries);
     copy.view = view;
+    copy.feeds = feeds;
     copy.outcome = outcome;
     return copy;
   }
@@ -149,6 +167,11 @@ public final class FakeLog {
     }
     if (!runs.isEmpty()) {
       blocks.add(runs);
+      feeds =
+          feeds.appendBlock(
+              runs.stream().flatMap(OrderedRun::streamEntries).toList(),
+              outcome,
+              snapshots.size() + 1 + timeOffsetMs);
     }
     commitCheckpoint(null, List.of());
   }
@@ -180,6 +203,7 @@ public final class FakeLog {
             view,
             outcome,
             List.copyOf(blocks),
+            feeds,
             snapshots.size() + 1,
             timeOffsetMs,
             getLogSize(),
@@ -224,12 +248,14 @@ public final class FakeLog {
     final Proposal proposal;
     private final List<List<OrderedRun>> blocks;
     private final MerkleTree logTree;
+    private final FakeFeeds feeds;
 
     private Snapshot(
         Epoch epoch,
         View view,
         Outcome outcome,
         List<List<OrderedRun>> blocks,
+        FakeFeeds feeds,
         long height,
         long timeOffsetMs,
         long logSize,
@@ -238,6 +264,7 @@ public final class FakeLog {
       this.epoch = epoch;
       this.outcome = outcome;
       this.blocks = blocks;
+      this.feeds = feeds;
       this.logTree =
           new MerkleTree(blocks.stream().map(block -> createRunTree(block).computeRoot()).toList());
       this.summary =
@@ -310,8 +337,46 @@ public final class FakeLog {
                   new AccountId(FakeCluster.MEMBER_COUNT, 0),
                   List.of(epoch.getMembers().size() > FakeCluster.MEMBER_COUNT ? 1L : 0L)));
       int index = member == FakeCluster.MEMBER_COUNT ? 1 : 0;
-      MerkleTree tree = new MerkleTree(pages.stream().map(BalancePage::computeLeafHash).toList());
+      MerkleTree tree =
+          new MerkleTree(
+              Stream.concat(
+                      pages.stream().map(BalancePage::computeLeafHash),
+                      Stream.of(feeds.computeRoot()))
+                  .toList());
       return new BalancePageProof(pages.get(index), tree.proveLeaf(index));
+    }
+
+    FeedProof proveEvents(int member, FeedCursor cursor) {
+      BalancePageProof balance = proveBalance(0, summary.logSize());
+      return feeds.proveBatches(
+          member,
+          cursor,
+          MerkleHasher.hashNode(
+              balance.page().computeLeafHash(), balance.path().siblings().getFirst()));
+    }
+
+    /** Returns an encoded {@link EntriesProof}, or no bytes without {@code indexes}. */
+    Bytes proveEntries(NavigableSet<Long> indexes) {
+      List<EntriesProof.Subtree> provenBlocks = new ArrayList<>();
+      for (int height = 0; height < blocks.size(); height++) {
+        List<OrderedRun> block = blocks.get(height);
+        List<EntriesProof.Subtree> runs = new ArrayList<>();
+        for (int position = 0; position < block.size(); position++) {
+          Run run = block.get(position).run();
+          List<Long> selected = List.copyOf(indexes.subSet(run.firstIndex(), run.getEndIndex()));
+          if (!selected.isEmpty()) {
+            runs.add(
+                new EntriesProof.Subtree(
+                    createRunTree(block).proveLeaf(position),
+                    EntriesProof.encodeRun(run, block.get(position).bundle(), selected)));
+          }
+        }
+        if (!runs.isEmpty()) {
+          provenBlocks.add(
+              new EntriesProof.Subtree(logTree.proveLeaf(height), EntriesProof.joinSubtrees(runs)));
+        }
+      }
+      return provenBlocks.isEmpty() ? Bytes.EMPTY : EntriesProof.joinSubtrees(provenBlocks);
     }
 
     /** Returns the reply of the member in a slot of a committee. */

@@ -6,13 +6,17 @@ import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
@@ -32,6 +36,7 @@ import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
@@ -62,6 +67,9 @@ import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
+import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /** Serves a {@link FakeLog} over the client API, correctly or with one kind of fault. */
 final class FakeReplica extends LogGrpc.LogImplBase {
@@ -95,8 +103,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     DENYING,
     /** Like {@link #DENYING}, and shows the counters of a member without instructions. */
     FALSE_COUNTERS,
-    /** Leaves out the first slice of a range. */
+    /** Leaves out the first slice of a range, and the second instruction of a feed's page. */
     OMITTED_ENTRIES,
+    /** Starts a feed's page one batch too late. */
+    OMITTED_BATCH,
     ALTERED_STATE
   }
 
@@ -379,6 +389,51 @@ final class FakeReplica extends LogGrpc.LogImplBase {
             createState(
                 snapshot,
                 snapshot.proveBalance(request.getMember(), snapshot.summary.logSize() + error)));
+  }
+
+  @Override
+  public void readEvents(ReadEventsRequest request, StreamObserver<StateResponse> responses) {
+    ((ServerCallStreamObserver<StateResponse>) responses).setOnCancelHandler(() -> {});
+    beforeOutcomes.run();
+    AtomicBoolean isAnswered = new AtomicBoolean();
+    Runnable answerIfReached =
+        () -> {
+          if (log.getLatest().summary.block().height() >= request.getMinHeight()
+              && !isAnswered.getAndSet(true)) {
+            answerRead(responses, snapshot -> createFeedPage(snapshot, request));
+          }
+        };
+    log.addListener(answerIfReached);
+    answerIfReached.run();
+  }
+
+  private StateResponse createFeedPage(Snapshot snapshot, ReadEventsRequest request) {
+    int member = request.getMember() + (behavior == Behavior.WRONG_SUBJECT ? 1 : 0);
+    FeedProof proof = snapshot.proveEvents(member, FeedCursor.fromRequest(request));
+    if (isDenying()) {
+      proof = new FeedProof(proof.accumulator(), List.of(), null);
+    } else if (behavior == Behavior.OMITTED_BATCH) {
+      proof =
+          snapshot.proveEvents(member, FeedCursor.createAtBatch(proof.range().first().index() + 1));
+    }
+    NavigableSet<Long> indexes =
+        proof.batches().stream()
+            .flatMap(batch -> batch.decodeEvents().stream())
+            .map(FeedEvent::index)
+            .filter(index -> index >= request.getFirstIndex() && index < request.getEndIndex())
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (behavior == Behavior.OMITTED_ENTRIES) {
+      indexes.remove(indexes.higher(indexes.first()));
+    } else if (behavior == Behavior.CENSORING) {
+      indexes.clear();
+    } else if (behavior == Behavior.TRICKLING) {
+      indexes = indexes.headSet(indexes.first(), true);
+      LockSupport.parkNanos(TRICKLE_INTERVAL_MS * 1_000_000L);
+    }
+    return createState(snapshot, proof).toBuilder()
+        .setEntriesProof(
+            ByteString.copyFrom(falsifyPayload(snapshot.proveEntries(indexes)).toArray()))
+        .build();
   }
 
   @Override

@@ -134,6 +134,25 @@ class GrpcApiTest {
     assertThat(Instant.parse(page.getPayments(0).getTime())).isBeforeOrEqualTo(states.getAsOf());
   }
 
+  @Test
+  void listsAPaymentAsAStatementLine() {
+    long index = submitPayments(createPayment("line", "3:0", 1)).getFirst().getIndex();
+
+    var page =
+        stub.followStatementLines(
+                FollowIncomingPaymentsRequest.newBuilder()
+                    .setMember(3)
+                    .setFirstIndex(index)
+                    .setEndIndex(index + 1)
+                    .build())
+            .next();
+
+    assertThat(page.getLinesList())
+        .map(line -> line.getKind() + " " + line.getPayee())
+        .containsExactly("LINE_KIND_TRANSFER 3:0");
+    assertThat(page.getNextIndex()).isEqualTo(index + 1);
+  }
+
   /** Bug 112: a payer's expiry put a year of five digits into the payee's feed. */
   @Test
   void reportsAnExpiryAfterTheYear9999AsTheEndOfThatYear() {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedProof;
 import org.zinnia.tierlog.protocol.state.StateProof;
@@ -48,7 +49,7 @@ class FeedProofTest {
             answer,
             range);
     return Decoder.decodeAll(proof.toBytes(), FeedProof::decode)
-        .verifyBatches(member, firstBatch, state.getDigest());
+        .verifyBatches(member, FeedCursor.createAtBatch(firstBatch), state.getDigest());
   }
 
   private MerkleRangeProof proveRange(int first, int last) {

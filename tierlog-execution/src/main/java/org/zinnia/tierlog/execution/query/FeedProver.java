@@ -4,50 +4,148 @@ import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
-import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.proof.EntriesProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
+import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedProof;
+import org.zinnia.tierlog.protocol.state.LocatedEvent;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
-/** Builds the proofs of a member's events. Thread-safe. */
-public record FeedProver(EventStore store) {
+/** Builds the proofs of a member's events, and of their instructions. Thread-safe. */
+public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
   /** A proof gets no further batch once its events have this size. */
   private static final int TARGET_BYTES = 1 << 20;
 
   /**
-   * Throws {@link HistoryUnavailableException} if the store lacks {@code firstBatch} or its path.
+   * About 20,000 events without payload, whose instructions fill a proof even if they are small.
    */
-  public FeedProof proveBatches(StateMachine.Snapshot state, int member, long firstBatch) {
-    StateProof accumulator =
-        Decoder.decodeAll(state.proveRows(FeedBatch.selectAccumulator(member)), StateProof::decode);
-    MerkleAccumulator feed = state.getFeed(member);
-    if (firstBatch >= feed.leafCount()) {
-      return new FeedProof(accumulator, List.of(), null);
+  private static final int TARGET_BYTES_WITH_INSTRUCTIONS = 64 << 10;
+
+  /** {@code entries} is an encoded {@link EntriesProof}, or is empty. */
+  public record Page(FeedProof events, Bytes entries) {}
+
+  /**
+   * Proves events from {@code cursor} on, and the instructions of those below {@code endIndex}.
+   *
+   * @throws HistoryUnavailableException if the stores lack the first event, its path or its
+   *     instruction
+   */
+  public Page provePage(CertifiedState state, int member, FeedCursor cursor, long endIndex) {
+    Hash digest = state.application().getDigest();
+    StateProof row =
+        Decoder.decodeAll(
+            state.application().proveRows(FeedBatch.selectAccumulator(member)), StateProof::decode);
+    FeedProof empty = new FeedProof(row, List.of(), null);
+    FeedHead head = empty.verifyHead(member, digest);
+    if (!cursor.precedesHead(head)) {
+      return new Page(empty, Bytes.EMPTY);
     }
-    EventStore.Reader reader = store.openReader(member, feed);
-    long maxCount = Math.min(FeedProof.MAX_BATCHES, feed.leafCount() - firstBatch);
-    List<FeedBatch> batches = new ArrayList<>();
-    for (int byteCount = 0; batches.size() < maxCount && byteCount < TARGET_BYTES; ) {
-      batches.add(reader.readBatch(firstBatch + batches.size()));
-      byteCount += batches.getLast().encodedEvents().getLength();
-    }
-    FeedProof proof =
-        new FeedProof(
-            accumulator,
-            batches,
-            new MerkleRangeProof(
-                reader.proveLeaf(firstBatch, feed.leafCount()),
-                reader.proveLeaf(firstBatch + batches.size() - 1, feed.leafCount())));
+    EventStore.Reader reader = store.openReader(member, head.accumulator());
+    long firstBatch =
+        cursor.batch() > 0 || cursor.firstIndex() == 0
+            ? cursor.batch()
+            : findBatch(reader, head, cursor.firstIndex());
+    EventPage page =
+        readBatches(
+            reader,
+            head,
+            firstBatch,
+            endIndex == 0 ? TARGET_BYTES : TARGET_BYTES_WITH_INSTRUCTIONS);
+    FeedProof proof = proveBatches(reader, row, page, page.getNextBatch() - 1);
     try {
-      proof.verifyBatches(member, firstBatch, state.getDigest());
+      proof.verifyBatches(member, cursor, digest);
     } catch (InvalidProofException _) {
-      // A restored backup may have files of a log that a recovery plan has discarded.
-      throw new HistoryUnavailableException("event batch " + firstBatch + " of member " + member);
+      // An earlier batch is missing, or a restored backup has files of a discarded log.
+      throw new HistoryUnavailableException(
+          "the events of member " + member + " from cursor " + cursor);
     }
-    return proof;
+    if (endIndex == 0) {
+      return new Page(proof, Bytes.EMPTY);
+    }
+
+    List<LocatedEvent> events =
+        cursor.selectEvents(page).stream().filter(LocatedEvent::hasInstruction).toList();
+    EntriesProver prover =
+        new EntriesProver(
+            log,
+            blocks,
+            state.certificate().checkpoint(),
+            events.stream()
+                .map(LocatedEvent::position)
+                .filter(index -> index < endIndex)
+                .distinct()
+                .toList());
+    Bytes entries = prover.provePrefix();
+    long omittedIndex = Math.min(endIndex, prover.getFirstOmittedIndex());
+    return new Page(
+        events.stream()
+            .filter(event -> event.position() >= omittedIndex)
+            .findFirst()
+            .map(omitted -> proveBatches(reader, row, page, omitted.cursor().batch()))
+            .orElse(proof),
+        entries);
+  }
+
+  /**
+   * Returns the first batch that ends above {@code index}, as the last one does. Steps double from
+   * the end of the feed, so a recent index reads no archived file.
+   */
+  private static long findBatch(EventStore.Reader reader, FeedHead head, long index) {
+    long number = head.getBatchCount() - 1;
+    long step = 1;
+    for (; endsAbove(reader, number - step, index); step *= 2) {
+      number -= step;
+    }
+    for (step /= 2; step > 0; step /= 2) {
+      if (endsAbove(reader, number - step, index)) {
+        number -= step;
+      }
+    }
+    return number;
+  }
+
+  /** A missing batch counts as an earlier one. If that is wrong, the proof fails its check. */
+  private static boolean endsAbove(EventStore.Reader reader, long number, long index) {
+    try {
+      return number >= 0 && reader.readBatch(number).endIndex() > index;
+    } catch (HistoryUnavailableException _) {
+      return false;
+    }
+  }
+
+  private static EventPage readBatches(
+      EventStore.Reader reader, FeedHead head, long firstBatch, int targetBytes) {
+    long maxCount = Math.min(FeedProof.MAX_BATCHES, head.getBatchCount() - firstBatch);
+    List<FeedBatch> batches = new ArrayList<>();
+    try {
+      for (int byteCount = 0; batches.size() < maxCount && byteCount < targetBytes; ) {
+        batches.add(reader.readBatch(firstBatch + batches.size()));
+        byteCount += batches.getLast().encodedEvents().getLength();
+      }
+    } catch (HistoryUnavailableException e) {
+      if (batches.isEmpty()) {
+        throw e;
+      }
+    }
+    return new EventPage(firstBatch, batches, head.getBatchCount());
+  }
+
+  private static FeedProof proveBatches(
+      EventStore.Reader reader, StateProof row, EventPage page, long lastBatch) {
+    return new FeedProof(
+        row,
+        page.batches().subList(0, Math.toIntExact(lastBatch + 1 - page.firstBatch())),
+        new MerkleRangeProof(
+            reader.proveLeaf(page.firstBatch(), page.feedSize()),
+            reader.proveLeaf(lastBatch, page.feedSize())));
   }
 }

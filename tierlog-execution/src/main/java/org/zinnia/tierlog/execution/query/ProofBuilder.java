@@ -127,13 +127,7 @@ public final class ProofBuilder {
   private BlockSlice readSlice(
       ProvableBlock provable, int firstRun, int endRun, Checkpoint checkpoint) {
     CommittedBlock block = provable.getBlock();
-    CommittedBlock selection =
-        new CommittedBlock(
-            block.proposal(),
-            block.certificate(),
-            block.descendants(),
-            block.batches(),
-            block.runs().subList(firstRun, endRun));
+    CommittedBlock selection = provable.withRuns(block.runs().subList(firstRun, endRun));
     List<BlockSlice.Part> parts = new ArrayList<>();
     new BlockContents(log, selection)
         .forEachRun((run, bundle) -> parts.add(new BlockSlice.Part(bundle, run.skippedCount())));

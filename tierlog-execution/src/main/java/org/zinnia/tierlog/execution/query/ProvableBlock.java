@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.execution.query;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
@@ -35,6 +37,12 @@ public final class ProvableBlock {
     return block;
   }
 
+  /** Returns a copy of the block with only some of its runs, so that a read skips the others. */
+  CommittedBlock withRuns(List<StoredRun> runs) {
+    return new CommittedBlock(
+        block.proposal(), block.certificate(), block.descendants(), block.batches(), runs);
+  }
+
   synchronized MerkleTree getRunTree() {
     if (runTree == null) {
       runTree =
@@ -47,7 +55,18 @@ public final class ProvableBlock {
    * Returns the position of the run that holds a log index, which the store placed in this block.
    */
   int findRunByIndex(long index) {
-    return findRun(run -> run.firstIndex() <= index && index < run.getEndIndex(), "index " + index);
+    for (int low = 0, high = getRunCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (index < getRun(middle).firstIndex()) {
+        high = middle;
+      } else if (index >= getRun(middle).getEndIndex()) {
+        low = middle + 1;
+      } else {
+        return middle;
+      }
+    }
+    throw new IllegalStateException(
+        "block " + block.getHeight() + " has no run with index " + index);
   }
 
   /**

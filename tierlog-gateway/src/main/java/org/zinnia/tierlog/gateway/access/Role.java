@@ -17,6 +17,8 @@ enum Role {
       "/v1/members/{member}/incoming-payments",
       "/v1/members/{member}/payments",
       "/v1/members/{member}/statement",
+      "/v1/members/{member}/statement-lines",
+      "/v1/members/{member}/feed-page",
       "GetPayment",
       "GetPayments",
       "StreamPayments",
@@ -25,6 +27,7 @@ enum Role {
       "FollowLog",
       "FollowIncomingPayments",
       "FollowPayments",
+      "FollowStatementLines",
       "GetStatement",
       "StreamStatement"),
   PAY("/v1/payments", "/v1/payment-batches", "/v1/iso20022", "SubmitPayments");

@@ -13,7 +13,10 @@ import org.zinnia.tierlog.client.FeedLagMonitor;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
-import org.zinnia.tierlog.client.PaymentReader;
+import org.zinnia.tierlog.client.MemberFeed;
+import org.zinnia.tierlog.client.PaymentFeed;
+import org.zinnia.tierlog.client.StatementLine;
+import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
@@ -23,6 +26,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * Follows the log for callers. A page is read only when the sink has taken the previous one, so a
@@ -30,7 +34,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBounds;
  */
 public final class LogFeeds {
   /** The {@code endIndex} of a feed that does not end. */
-  public static final long NO_END_INDEX = Limits.MAX_COUNTER;
+  public static final long NO_END_INDEX = MemberFeed.NO_END_INDEX;
 
   /** Half of the streaming calls that a replica grants a member, whose submissions need some. */
   private static final int MAX_FEEDS = 8;
@@ -57,6 +61,9 @@ public final class LogFeeds {
 
   /** A member's payments among some consecutive entries. A feed resumes at {@code nextIndex}. */
   public record PaymentPage(List<FeedPayment> payments, long nextIndex) {}
+
+  /** Like {@link PaymentPage}, for statement lines. */
+  public record LinePage(List<StatementLine> lines, long nextIndex) {}
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
@@ -102,19 +109,66 @@ public final class LogFeeds {
       long firstIndex,
       long endIndex,
       Consumer<PaymentPage> sink) {
-    checkMember(member);
-    PaymentReader reader = new PaymentReader(client, member);
-    readPages(
+    readPaymentPages(
+        member,
         firstIndex,
         endIndex,
-        (entries, nextIndex) -> {
+        page -> {
           List<FeedPayment> payments =
-              reader.selectPayments(entries).stream()
+              page.payments().stream()
                   .filter(payment -> filter.selectsPayment(member, payment))
                   .map(payment -> FeedPayment.fromExecuted(payment, cipher, participants))
                   .toList();
-          sink.accept(new PaymentPage(payments, nextIndex));
+          sink.accept(new PaymentPage(payments, page.nextIndex()));
         });
+  }
+
+  /** Like {@link #followLog}, for everything that the ledger has done for {@code member}. */
+  public void followStatementLines(
+      int member, long firstIndex, long endIndex, Consumer<LinePage> sink) {
+    StatementLineReader reader = new StatementLineReader(client, member);
+    Runnable termCheck = termGuard.createTermCheck();
+    readPaymentPages(
+        member,
+        firstIndex,
+        endIndex,
+        page -> {
+          List<StatementLine> lines = reader.readLines(page);
+          termCheck.run();
+          sink.accept(new LinePage(lines, page.nextIndex()));
+        });
+  }
+
+  /**
+   * Returns a feed page file, without the boundaries before {@code firstEpoch}. It does not wait
+   * for new events.
+   */
+  public String readFeedPage(int member, String cursor, long firstEpoch) {
+    checkMember(member);
+    Checks.checkRange("first_epoch", firstEpoch, 0, Limits.MAX_COUNTER);
+    MemberFeed feed =
+        new MemberFeed(
+            client, member, FeedCursor.parse(cursor.isEmpty() ? "0" : cursor), NO_END_INDEX);
+    try (Quota.Lease _ = feeds.acquireLease(1)) {
+      return awaitRead(feed.readNextPage()).formatJson(firstEpoch);
+    }
+  }
+
+  private void readPaymentPages(
+      int member, long firstIndex, long endIndex, Consumer<PaymentFeed.Page> sink) {
+    checkMember(member);
+    checkIndexes(firstIndex, endIndex);
+    try (Quota.Lease _ = feeds.acquireLease(1);
+        PaymentFeed feed = new PaymentFeed(client, member, firstIndex, endIndex)) {
+      while (feed.hasNextPage()) {
+        sink.accept(feed.readNextPage(this::awaitRead));
+      }
+    }
+  }
+
+  private static void checkIndexes(long firstIndex, long endIndex) {
+    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
+    Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
   }
 
   /** An unknown member may have joined since the last read. */
@@ -126,8 +180,7 @@ public final class LogFeeds {
   }
 
   private void readPages(long firstIndex, long endIndex, ObjLongConsumer<List<LogEntry>> sink) {
-    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
-    Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
+    checkIndexes(firstIndex, endIndex);
     try (Quota.Lease _ = feeds.acquireLease(1);
         LogFollower follower = client.follow(firstIndex)) {
       long index = firstIndex;

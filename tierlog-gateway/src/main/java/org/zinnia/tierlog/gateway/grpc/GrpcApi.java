@@ -20,6 +20,7 @@ import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
@@ -174,6 +175,24 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
             ResponseSplitter.splitMessage(
                     readStatement(service, request), GetStatementResponse.class)
                 .forEach(sink));
+  }
+
+  @Override
+  public void followStatementLines(
+      FollowIncomingPaymentsRequest request,
+      StreamObserver<FollowStatementLinesResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getFollowStatementLinesMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            service
+                .getFeeds()
+                .followStatementLines(
+                    request.getMember(),
+                    request.getFirstIndex(),
+                    request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                    page -> ResponseSplitter.splitLines(Messages.encodeLines(page)).forEach(sink)));
   }
 
   private static GetStatementResponse readStatement(

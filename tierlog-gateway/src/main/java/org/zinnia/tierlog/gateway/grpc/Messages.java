@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.AccountStatement;
+import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.gateway.api.AccountBalance;
 import org.zinnia.tierlog.gateway.api.FeedPayment;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
@@ -17,10 +19,12 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
+import org.zinnia.tierlog.gateway.v1.LineKind;
 import org.zinnia.tierlog.gateway.v1.MessageCheck;
 import org.zinnia.tierlog.gateway.v1.Outcome;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
@@ -145,6 +149,29 @@ final class Messages {
             .setLeg(payment.leg())
             .setCurrency(payment.currency());
       }
+    }
+    return response.setNextIndex(page.nextIndex()).build();
+  }
+
+  static FollowStatementLinesResponse encodeLines(LogFeeds.LinePage page) {
+    FollowStatementLinesResponse.Builder response = FollowStatementLinesResponse.newBuilder();
+    for (StatementLine line : page.lines()) {
+      var message =
+          response
+              .addLinesBuilder()
+              .setIndex(line.index())
+              .setId(Objects.toString(line.id(), ""))
+              .setTime(line.time().toString())
+              .setKind(LineKind.valueOf("LINE_KIND_" + line.kind()))
+              .setPayer(Objects.toString(line.payer(), ""))
+              .setPayee(Objects.toString(line.payee(), ""))
+              .setAmount(Objects.requireNonNullElse(line.amount(), 0L))
+              .setCurrency(Objects.toString(line.currency(), ""))
+              .setAccount(Objects.toString(line.account(), ""))
+              .setOutcome(
+                  Outcome.valueOf("OUTCOME_" + Objects.toString(line.outcome(), "UNSPECIFIED")));
+      Optional.ofNullable(line.leg()).ifPresent(message::setLeg);
+      Optional.ofNullable(line.reservationId()).ifPresent(message::setReservationId);
     }
     return response.setNextIndex(page.nextIndex()).build();
   }

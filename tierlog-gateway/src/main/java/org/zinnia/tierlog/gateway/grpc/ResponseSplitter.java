@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
+import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
 import org.zinnia.tierlog.protocol.Checks;
 
 /** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
@@ -60,6 +61,20 @@ final class ResponseSplitter {
                 page.getPayments(offset).getIndex() != page.getPayments(offset - 1).getIndex());
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getPayments(0).getIndex();
+      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+    }
+    return parts;
+  }
+
+  /** A feed resumes at an index, so the lines that share one arrive together. */
+  static List<FollowStatementLinesResponse> splitLines(FollowStatementLinesResponse page) {
+    var parts =
+        splitMessage(
+            page,
+            FollowStatementLinesResponse.class,
+            offset -> page.getLines(offset).getIndex() != page.getLines(offset - 1).getIndex());
+    for (int i = 1; i < parts.size(); i++) {
+      long nextIndex = parts.get(i).getLines(0).getIndex();
       parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
     }
     return parts;

@@ -82,6 +82,8 @@ record HttpApi(
   private static final String END_INDEX = "end_index";
   private static final String EXPIRES_AT = "expires_at";
   private static final String PROVE = "prove";
+  private static final String CURSOR = "cursor";
+  private static final String FIRST_EPOCH = "first_epoch";
   private static final String SINCE = "since";
   private static final String AS_OF = "as_of";
 
@@ -108,6 +110,14 @@ record HttpApi(
               api -> api.followPayments(PaymentFilter.ALL),
               FIRST_INDEX,
               END_INDEX),
+          new Route(
+              "GET",
+              "/v1/members/{member}/statement-lines",
+              HttpApi::followStatementLines,
+              FIRST_INDEX,
+              END_INDEX),
+          new Route(
+              "GET", "/v1/members/{member}/feed-page", HttpApi::getFeedPage, CURSOR, FIRST_EPOCH),
           new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
           new Route("GET", STATUS_PATH, HttpApi::getStatus),
           new Route("GET", "/openapi.yaml", HttpApi::getDescription));
@@ -219,6 +229,23 @@ record HttpApi(
     service
         .getFeeds()
         .followPayments(parseMember(), filter, getFirstIndex(), getEndIndex(), this::sendPage);
+  }
+
+  private void followStatementLines() {
+    service
+        .getFeeds()
+        .followStatementLines(parseMember(), getFirstIndex(), getEndIndex(), this::sendPage);
+  }
+
+  private void getFeedPage() {
+    String page =
+        service
+            .getFeeds()
+            .readFeedPage(
+                parseMember(),
+                Objects.requireNonNullElse(exchange.getQueryText(CURSOR), ""),
+                exchange.getQueryNumber(FIRST_EPOCH, 0));
+    exchange.writeContent(Exchange.JSON_TYPE, page.getBytes(UTF_8), true);
   }
 
   private void sendPage(Object page) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.proof;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
@@ -8,6 +9,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 
@@ -64,6 +66,50 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
       }
     }
     return lastReturn;
+  }
+
+  /**
+   * Returns the first index from {@code index} on that is not the ledger's, or {@link
+   * Long#MAX_VALUE}.
+   */
+  public long findFirstJarIndex(long index) {
+    LongStream.Builder candidates = LongStream.builder().add(index);
+    for (int epoch = 0; epoch < boundaries.size(); epoch++) {
+      Checkpoint checkpoint = boundaries.get(epoch).checkpoint();
+      ApplicationSpec next = findApplication(checkpoint);
+      if (next != null && next.jarSha256() != null) {
+        int start = epoch;
+        while (next.retroactive()
+            && start > 0
+            && boundaries.get(start).checkpoint().height() > checkpoint.executedHeight()) {
+          start--;
+        }
+        candidates.add(boundaries.get(start).checkpoint().logSize());
+      }
+    }
+    return candidates
+        .build()
+        .filter(candidate -> candidate >= index && !isLedgerIndex(candidate))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the boundary from which the state has tables and feeds, or the genesis. It is null
+   * before {@link ProtocolVersion#APPLICATIONS}.
+   */
+  public @Nullable Checkpoint findActivation() {
+    if (genesis.protocolVersion() >= ProtocolVersion.APPLICATIONS) {
+      return Checkpoint.GENESIS;
+    }
+    for (OrderCertificate boundary : boundaries) {
+      GovernanceRecord record = boundary.checkpoint().getGovernanceRecord();
+      Integer version = record == null ? null : record.proposal().protocolVersion();
+      if (version != null && version >= ProtocolVersion.APPLICATIONS) {
+        return boundary.checkpoint();
+      }
+    }
+    return null;
   }
 
   /** Returns whether the genesis or any record has an application setting. */

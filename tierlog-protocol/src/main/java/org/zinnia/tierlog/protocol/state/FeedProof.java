@@ -7,7 +7,6 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
 
@@ -30,38 +29,39 @@ public record FeedProof(
   }
 
   /**
-   * Returns the batches from {@code firstBatch} on: at least one, unless the feed ends before it.
+   * Returns consecutive batches before which {@code cursor} selects no event: at least one, unless
+   * the feed ends before the cursor.
    *
    * @throws InvalidProofException unless this proves them in the state with {@code
    *     applicationDigest}
    */
-  public EventPage verifyBatches(int member, long firstBatch, Hash applicationDigest) {
-    MerkleAccumulator feed = verifyAccumulator(member, applicationDigest);
+  public EventPage verifyBatches(int member, FeedCursor cursor, Hash applicationDigest) {
+    FeedHead head = verifyHead(member, applicationDigest);
+    long batchCount = head.getBatchCount();
+    long firstBatch = range == null ? Math.max(cursor.batch(), batchCount) : range.first().index();
     InvalidProofException.checkProof(
         range == null
-            ? batches.isEmpty() && firstBatch >= feed.leafCount()
-            : range.first().index() == firstBatch
-                && range.first().leafCount() == feed.leafCount()
-                && range.getLength() == batches.size()
+            ? batches.isEmpty() && !cursor.precedesHead(head)
+            : range.getLength() == batches.size()
+                && (firstBatch == cursor.batch()
+                    || (firstBatch > cursor.batch()
+                        && batches.getFirst().previousEndIndex() <= cursor.firstIndex()))
+                && range.first().leafCount() == batchCount
                 && range
                     .computeRoot(batches.stream().map(FeedBatch::computeLeafHash).toList())
-                    .equals(feed.computeRoot()),
-        "the events are not those of member %d from batch %d of %d",
+                    .equals(head.accumulator().computeRoot()),
+        "the events are not those of member %d from cursor %s, in a feed of %d batches",
         member,
-        firstBatch,
-        feed.leafCount());
-    return new EventPage(firstBatch, batches, feed.leafCount());
+        cursor,
+        batchCount);
+    return new EventPage(firstBatch, batches, batchCount);
   }
 
-  /** Returns the size of the feed, for a proof without batches. */
-  public long verifyBatchCount(int member, Hash applicationDigest) {
-    return verifyAccumulator(member, applicationDigest).leafCount();
-  }
-
-  private MerkleAccumulator verifyAccumulator(int member, Hash applicationDigest) {
+  /** Returns where the feed ends, without checking the batches. */
+  public FeedHead verifyHead(int member, Hash applicationDigest) {
     List<Row> rows =
         accumulator.verifyAllRows(FeedBatch.selectAccumulator(member), applicationDigest);
-    return FeedHead.parseRow(rows.isEmpty() ? null : rows.getFirst().getValue()).accumulator();
+    return FeedHead.parseRow(rows.isEmpty() ? null : rows.getFirst().getValue());
   }
 
   @Override

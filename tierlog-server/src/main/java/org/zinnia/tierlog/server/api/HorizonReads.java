@@ -27,6 +27,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedProof;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
@@ -62,15 +63,19 @@ final class HorizonReads {
       Horizon horizon = store.findHorizon();
       if (horizon != null
           && e.getCause() instanceof HistoryUnavailableException
-          && request.getFirstBatch()
-              < scope.readStore(
-                  () ->
-                      proveFeed(horizon, request.getMember())
-                          .verifyBatchCount(
-                              request.getMember(), horizon.base().summary().applicationDigest()))) {
+          && FeedCursor.fromRequest(request)
+              .precedesHead(
+                  scope.readStore(
+                      () ->
+                          proveFeed(horizon, request.getMember())
+                              .verifyHead(
+                                  request.getMember(),
+                                  horizon.base().summary().applicationDigest())))) {
         throw Status.OUT_OF_RANGE
             .withDescription(
-                "event batch " + request.getFirstBatch() + " is below the retention horizon")
+                "feed cursor "
+                    + FeedCursor.fromRequest(request)
+                    + " is below the retention horizon")
             .asException();
       }
       throw e;

@@ -64,6 +64,8 @@ import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
 import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.SchemaTable;
 import org.zinnia.tierlog.server.api.ReadScheduler.Scope;
 
@@ -303,6 +305,7 @@ final class ReadHandlers {
     int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
     AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
     scope.awaitStateHeight(epochs.findJoiningBoundary(range.member()).height());
+    scope.awaitStateHeight(ApplicationHistory.create(epochs).findLastChangeHeight());
     return proveState(scope, minIndex, snapshot -> SettlementLedger.proveAccounts(snapshot, range));
   }
 
@@ -317,11 +320,22 @@ final class ReadHandlers {
   StateResponse readEvents(ReadEventsRequest request, Scope scope)
       throws InterruptedException, StatusException {
     findMember(request.getMember());
-    long firstBatch = checkCounter("first_batch", request.getFirstBatch());
-    return proveState(
-        scope,
-        checkCounter("min_index", request.getMinIndex()),
-        snapshot -> feeds.proveBatches(snapshot, request.getMember(), firstBatch).toBytes());
+    checkCounter("first_batch", request.getFirstBatch());
+    checkCounter("first_index", request.getFirstIndex());
+    checkField("event_offset", request.getEventOffset(), 0, FeedBatch.MAX_BYTES);
+    long endIndex = checkCounter("end_index", request.getEndIndex());
+    long minIndex = checkCounter("min_index", request.getMinIndex());
+    scope.awaitStateHeight(checkCounter("min_height", request.getMinHeight()));
+    CertifiedState state = scope.awaitState(minIndex, minIndex);
+    scope.awaitTurn();
+    FeedProver.Page page =
+        scope.readStore(
+            () ->
+                feeds.provePage(
+                    state, request.getMember(), FeedCursor.fromRequest(request), endIndex));
+    return encodeState(state, page.events().toBytes()).toBuilder()
+        .setEntriesProof(UnsafeByteOperations.unsafeWrap(page.entries().asByteBuffer()))
+        .build();
   }
 
   /** A proof may have megabytes, so it counts toward the caller's limit on concurrent reads. */

@@ -1,0 +1,14 @@
+package org.zinnia.tierlog.client;
+
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * An event in a member's feed, with the instruction that has emitted it.
+ *
+ * @param position the index of that instruction, or for a hook that of the log's next instruction
+ * @param timestampMs the certified Unix time of its block
+ * @param instruction null for the event of a hook
+ */
+public record FeedEntry(
+    long position, long timestampMs, int typeId, Bytes payload, @Nullable LogEntry instruction) {}
