@@ -1,4 +1,4 @@
-# Bug 411: a late resume when the quorum needs a replica that missed its key change (open)
+# Bugs 411 and 624: a late resume when the quorum needs a replica that missed its key change
 
 **Found by** `tierlog simulate --seed 600356 --members 5 --governance`, one of 800 runs with four or five members. Instructions were saved 13.0 s after the healing, where that network's bound is 10 s. Nothing was lost.
 
@@ -12,8 +12,10 @@
 | 10.9 | The lane replaces its dead first leader, whose grace period that replay had restarted |
 | 13.0 | New instructions are saved |
 
-**State.** The [view timer](view-timer.md) shortens the fourth row. The wait of up to four timeouts for the boundary remains, and checking more often would save at most two.
-Until member 3 has caught up, two of five replicas have failed, which is more than the bound covers.
+**Fix.** The [view timer](view-timer.md) shortens the fourth row. `DiscoveryTimer`, which the server and the simulator share, now checks four times in a timeout, so the wait in the
+second row is at most 2.25 timeouts instead of 4. A tester had reported that wait again as bug 624.
 
-**Test.** `GovernanceSimulationTest.aQuorumResumesInTimeAfterAKeyChangeWasMissedDuringPowerCuts` runs that seed. It passes only because the seed no longer produces this order of events.
-So do seeds 600,000 to 600,599 with five members.
+Asking sooner was rejected on paper. A view change can stall the log for over one timeout, and every replica would then open three TLS connections just when it needs its CPU.
+
+**Test.** `GovernanceSimulationTest.aRefusedReplicaFetchesBoundariesTwoTimeoutsAfterItsLastCommit` checks the timer for every phase of the last commit. The original seed still runs, but no
+longer produces this order of events. A bare quorum with a replica that missed its key change resumes in 2.9 to 3.9 s in twelve seeds.

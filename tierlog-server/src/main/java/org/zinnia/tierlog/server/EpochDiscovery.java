@@ -42,18 +42,17 @@ final class EpochDiscovery {
    * replica has been removed, it waits until no peer needs the boundary from here.
    */
   void watchProgress(ReplicaHandle replica) throws InterruptedException {
-    long periodCount = 0;
+    DiscoveryTimer timer = new DiscoveryTimer(replica.getStatus().checkpoint().height());
     while (!isRemoved()) {
+      Thread.sleep(DiscoveryTimer.getCheckIntervalMs(epochs.getLatestEpoch().getParameters()));
       long height = replica.getStatus().checkpoint().height();
-      Thread.sleep(getPeriodMs());
-      if (replica.getStatus().checkpoint().height() == height) {
+      if (timer.pollFetch(height)) {
         BoundaryFetcher.fetchFromPeers(epochs, self);
         // A comparison verifies every boundary, so the interval doubles.
-        if (++periodCount >= FIRST_COMPARISON_PERIODS && Long.bitCount(periodCount) == 1) {
+        long fetchCount = timer.getFetchCount();
+        if (fetchCount >= FIRST_COMPARISON_PERIODS && Long.bitCount(fetchCount) == 1) {
           compareBoundaries(height);
         }
-      } else {
-        periodCount = 0;
       }
     }
     while (!isRemovalComplete()) {

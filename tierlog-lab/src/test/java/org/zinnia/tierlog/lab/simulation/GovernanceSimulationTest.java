@@ -13,7 +13,9 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.server.DiscoveryTimer;
 
 class GovernanceSimulationTest {
   private static final int SEED_COUNT = 12;
@@ -60,6 +62,22 @@ class GovernanceSimulationTest {
       assertThat(new ProgressResumes(cluster).waitUntilSaved())
           .as("seed %d", seed)
           .isLessThan(ProgressResumes.BOUND_MS);
+    }
+  }
+
+  /** Bugs 411 and 624: one commit after the first refusal doubled the wait for the boundary. */
+  @Test
+  void aRefusedReplicaFetchesBoundariesTwoTimeoutsAfterItsLastCommit() {
+    Parameters parameters = ClusterSpec.create(4, 1, Scenario.CONTINENTAL).parameters();
+    int timeoutMs = parameters.blockTimeoutMs();
+    for (int commitMs = 1; commitMs < 2 * timeoutMs; commitMs += 50) {
+      DiscoveryTimer timer = new DiscoveryTimer(0);
+      int nowMs = 0;
+      do {
+        nowMs += DiscoveryTimer.getCheckIntervalMs(parameters);
+      } while (!timer.pollFetch(nowMs >= commitMs ? 1 : 0));
+
+      assertThat(nowMs - commitMs).isBetween(2 * timeoutMs, timeoutMs * 9 / 4);
     }
   }
 

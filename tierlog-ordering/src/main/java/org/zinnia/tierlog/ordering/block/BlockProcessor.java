@@ -158,6 +158,8 @@ final class BlockProcessor {
                 parent, proposal.getView(), block, log, block.checkpoint().stateDigest()),
         "this replica computes another log than committed %s",
         proposal);
+    // A vote for a child may overtake the commit record, but not this one.
+    store.appendBlock(proposal);
     chain.add(proposal, log);
     return true;
   }
@@ -229,7 +231,10 @@ final class BlockProcessor {
     }
     long executedHeight = block.checkpoint().executedHeight();
     boolean repeatsState = executedHeight == parent.checkpoint().executedHeight();
-    if (!requireBatches(block) || (!repeatsState && !executedStates.hasExecuted(executedHeight))) {
+    boolean isStateKnown = repeatsState || executedStates.hasExecuted(executedHeight);
+    // A quorum has checked the state of a certified block. A power cut can lose the commits that
+    // lead to that state, and only a descendant of this block commits them again.
+    if (!requireBatches(block) || !(isStateKnown || inbox.getPath(certified).contains(proposal))) {
       return null;
     }
     if (!rules.isCutValid(parent, block.cut())) {
@@ -237,7 +242,11 @@ final class BlockProcessor {
     }
     clock.getTracer().traceStep(ProposalTracer.Step.DATA_AVAILABLE, proposal);
     Hash stateDigest =
-        repeatsState ? parent.checkpoint().stateDigest() : executedStates.getDigest(executedHeight);
+        repeatsState
+            ? parent.checkpoint().stateDigest()
+            : isStateKnown
+                ? executedStates.getDigest(executedHeight)
+                : block.checkpoint().stateDigest();
     LogState log = chain.sequence(parent, block.cut());
     if (!parent.endsEpoch(epoch)
         && (stateDigest == null

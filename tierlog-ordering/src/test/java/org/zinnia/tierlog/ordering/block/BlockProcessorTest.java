@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -94,6 +95,37 @@ class BlockProcessorTest {
     createProcessor().validateBlocks(parent.ref());
 
     assertThat(chain.holds(ancestor.getRef())).isEqualTo(!isForged);
+  }
+
+  /** Bug 621: a vote for its child overtakes commit records, but not proposed blocks. */
+  @Test
+  void aBlockThatArrivesCommittedIsAlsoStoredAsAProposal() {
+    HeldBlock parent = chain.getRootBlock();
+    List<LaneTip> cut = BlockRules.repeatCut(parent);
+    Checkpoint checkpoint =
+        rules.createCheckpoint(
+            parent,
+            View.FIRST,
+            chain.sequence(parent, cut),
+            0,
+            0,
+            parent.checkpoint().stateDigest(),
+            null,
+            null);
+    Proposal block =
+        new Proposal(
+            View.FIRST,
+            parent.ref(),
+            epoch.getValidators().getGenesisCertificate(),
+            List.of(),
+            new Block(cut, checkpoint, null));
+    inbox.add(block, BlockInbox.Source.PULL);
+    inbox.addCommit(
+        new QuorumCertificate(block.createVoteStatement().toCommitVote(), AggregateSignature.NONE));
+
+    assertThat(createProcessor().commitNextBlock()).isNotNull();
+
+    assertThat(fixture.store.getAppendedPosition()).as("appended records").isEqualTo(2);
   }
 
   private BlockProcessor createProcessor() {

@@ -58,6 +58,7 @@ public final class Machine {
   private int pauseCount;
   private int queueDelayUs = StepClock.BUSY_QUEUE_DELAY_US;
   private int minSyncMs;
+  private int logSyncDelayMs;
   private int extraSyncMs;
   private int extraExecutionMs;
 
@@ -326,6 +327,11 @@ public final class Machine {
     minSyncMs = delayMs;
   }
 
+  /** Delays each sync of the log, as a queue of batches does. Safety syncs overtake it. */
+  public void setLogSyncDelayMs(int delayMs) {
+    logSyncDelayMs = delayMs;
+  }
+
   public void setExtraSyncMs(int delayMs) {
     extraSyncMs = delayMs;
   }
@@ -380,6 +386,10 @@ public final class Machine {
 
   int getMinSyncMs() {
     return minSyncMs;
+  }
+
+  int getLogSyncDelayMs() {
+    return logSyncDelayMs;
   }
 
   int getExtraSyncMs() {

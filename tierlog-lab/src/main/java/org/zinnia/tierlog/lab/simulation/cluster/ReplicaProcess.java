@@ -21,6 +21,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.LogExecutor;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -30,6 +31,7 @@ import org.zinnia.tierlog.replica.DiscardedEpochException;
 import org.zinnia.tierlog.replica.Pruner;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.server.DiscoveryTimer;
 import org.zinnia.tierlog.server.api.AllowanceQueries;
 import org.zinnia.tierlog.storage.SegmentStore;
 
@@ -75,7 +77,7 @@ final class ReplicaProcess implements ReplicaListener {
 
   private boolean isExecuting;
   private boolean isPollQueued;
-  private boolean isDiscoveryQueued;
+  private boolean isConnectionRejected;
 
   /** The earliest time for which a timer is set. */
   private long timerMs = Long.MAX_VALUE;
@@ -120,6 +122,9 @@ final class ReplicaProcess implements ReplicaListener {
   void startThreads() {
     queuePoll();
     requestExecution();
+    if (cluster.getSpec().hasGovernance() || cluster.getSpec().hasObservers()) {
+      scheduleDiscovery(new DiscoveryTimer(store.getCommittedHeight()));
+    }
     if (cluster.getSpec().parameters().retentionS() != null) {
       schedulePruning(
           new Pruner(store, store.getRetention(), epochs, executor, scheduler.getNowMs()));
@@ -179,32 +184,31 @@ final class ReplicaProcess implements ReplicaListener {
     return epochs;
   }
 
-  /**
-   * Like the server, it asks random peers for boundaries if no block commits for two timeouts after
-   * a refused connection.
-   */
   void onConnectionRejected() {
-    if (isDiscoveryQueued) {
-      return;
-    }
-    isDiscoveryQueued = true;
-    long height = store.getCommittedHeight();
+    isConnectionRejected = true;
+  }
+
+  /** Asks random peers for boundaries when the server would, but only after a refusal. */
+  private void scheduleDiscovery(DiscoveryTimer timer) {
     scheduleEvent(
-        2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs(),
+        DiscoveryTimer.getCheckIntervalMs(epochs.getLatestEpoch().getParameters()),
         () -> {
-          isDiscoveryQueued = false;
-          for (int peer :
-              BoundaryFetcher.drawPeers(
-                  epochs.getLatestEpoch().getConfiguration(), machine.getMember(), random)) {
-            ReplicaProcess source =
-                cluster
-                    .getSite(epochs.getLatestEpoch().getConfiguration().getNodeId(peer))
-                    .getProcess();
-            if (source != null && store.getCommittedHeight() == height) {
-              callReplica(_ -> copyBoundaries(source.epochs));
-            }
+          if (timer.pollFetch(store.getCommittedHeight()) && isConnectionRejected) {
+            isConnectionRejected = false;
+            fetchBoundaries();
           }
+          scheduleDiscovery(timer);
         });
+  }
+
+  private void fetchBoundaries() {
+    Configuration known = epochs.getLatestEpoch().getConfiguration();
+    for (int peer : BoundaryFetcher.drawPeers(known, machine.getMember(), random)) {
+      ReplicaProcess source = cluster.getSite(known.getNodeId(peer)).getProcess();
+      if (source != null) {
+        callReplica(_ -> copyBoundaries(source.epochs));
+      }
+    }
   }
 
   private void copyBoundaries(EpochChain source) {
@@ -445,7 +449,8 @@ final class ReplicaProcess implements ReplicaListener {
       isRequested = true;
       if (!isRunning) {
         isRunning = true;
-        scheduleDiskTask(drawSyncStepMs(), this::runSync);
+        int queueMs = this == logSyncThread ? machine.getLogSyncDelayMs() : 0;
+        scheduleDiskTask(queueMs + drawSyncStepMs(), this::runSync);
       }
     }
 
