@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -144,6 +145,40 @@ class HubTest {
     cluster.getScheduler().runFor(500);
 
     assertThat(faultCount).isPositive();
+  }
+
+  /** Bug 622: each repeated vote made the hub send a report to the leader and the collectors. */
+  @Test
+  void aHubReportsARepeatedVoteOnce() {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            return (receivers, message) -> {
+              network.multicast(receivers, message);
+              if (message instanceof PeerMessage.Agreement(EngineMessage.Vote vote)
+                  && vote.getEngine().isTopLayer()) {
+                network.multicast(receivers, message);
+              }
+            };
+          }
+        };
+    Cluster cluster = startCluster(Fixtures.addHooks(SPEC, hooks));
+    List<EngineMessage.Vote> reportedVotes = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof GroupReport report && members.contains(leader)) {
+              reportedVotes.addAll(report.votes().values());
+            }
+          }
+        });
+
+    cluster.getScheduler().runFor(500);
+
+    assertThat(reportedVotes.size()).isPositive().isEqualTo(Set.copyOf(reportedVotes).size());
   }
 
   private static GroupBroadcast nameAllMembers(GroupBroadcast broadcast) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -29,7 +30,9 @@ final class GroupHub {
   private final Deadline nextReport;
   private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
   private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
+  private final Map<Integer, Long> votedHeightsByMember = new HashMap<>();
   private List<Integer> members = List.of();
+  private long forwardedHeight;
 
   GroupHub(StepClock clock, Outbox outbox, Epoch epoch, Consumer<GroupReport> reportSender) {
     this.outbox = outbox;
@@ -41,6 +44,9 @@ final class GroupHub {
 
   void forwardBroadcast(GroupBroadcast broadcast) {
     members = broadcast.members();
+    if (broadcast.message() instanceof EngineMessage.Propose propose) {
+      forwardedHeight = propose.proposal().getHeight();
+    }
     outbox.multicast(members, broadcast);
   }
 
@@ -51,7 +57,7 @@ final class GroupHub {
 
   /** Takes a vote or a status of this replica or of a member of its group. */
   void addAnswer(int member, PeerMessage.Scoped answer) {
-    if (member != outbox.getSelf() && !members.contains(member)) {
+    if (member != outbox.getSelf() && !(members.contains(member) && acceptAnswer(member, answer))) {
       return;
     }
     if (answer instanceof PeerMessage.Agreement && votes.containsKey(member)) {
@@ -66,6 +72,21 @@ final class GroupHub {
       case PeerMessage.Status status -> statuses.put(member, status);
       default -> throw new IllegalArgumentException("neither a vote nor a status: " + answer);
     }
+  }
+
+  /** Each vote can cause a report, so a member has one for each block in flight. */
+  private boolean acceptAnswer(int member, PeerMessage.Scoped answer) {
+    if (!(answer instanceof PeerMessage.Agreement(EngineMessage.Vote vote))) {
+      return true;
+    }
+    long height = vote.statement().proposal().height();
+    if (height > forwardedHeight
+        || height <= forwardedHeight - EngineConfig.PIPELINE_DEPTH
+        || height <= votedHeightsByMember.getOrDefault(member, 0L)) {
+      return false;
+    }
+    votedHeightsByMember.put(member, height);
+    return true;
   }
 
   void poll() {
