@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.protocol.cluster;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -189,13 +189,14 @@ final class LeaderSchedule {
         Comparator.<Integer, Boolean>comparing(changedMembers::contains)
             .thenComparing(busyMembers::contains);
     Comparator<Integer> leaderRegion = anyRegion.thenComparingInt(this::getRegionRank);
-    List<Integer> leaders =
-        new ArrayList<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
-    Set<Integer> remaining = new LinkedHashSet<>(shuffleMembers(1));
-    remaining.remove(leaders.getFirst());
-    while (!remaining.isEmpty()) {
-      leaders.add(Collections.min(remaining, leaders.size() % 2 == 1 ? leaderRegion : anyRegion));
-      remaining.remove(leaders.getLast());
+    Set<Integer> leaders =
+        new LinkedHashSet<>(List.of(Collections.min(shuffleMembers(0), leaderRegion)));
+    // The sorts are stable, so the shuffle breaks ties.
+    List<Integer> shuffled = shuffleMembers(1);
+    Iterator<Integer> oddTurns = shuffled.stream().sorted(leaderRegion).iterator();
+    Iterator<Integer> evenTurns = shuffled.stream().sorted(anyRegion).iterator();
+    while (leaders.size() < shuffled.size()) {
+      leaders.add((leaders.size() % 2 == 1 ? oddTurns : evenTurns).next());
     }
     return List.copyOf(leaders);
   }
