@@ -7,7 +7,7 @@ shopt -s inherit_errexit
 export LC_ALL=C
 
 # All of Java SE, the JDK modules that the jars use, and jcmd for diagnosis.
-readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.jcmd
+readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.zipfs,jdk.jcmd
 
 jdk_home=$1 package_name=$2 lib_directory=$3 output_directory=$4
 root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -60,14 +60,16 @@ done
 
 echo "tierlog: training the replica's ahead-of-time cache" >&2
 jars=("$home_directory"/lib/*.jar)
-java=("$home_directory/runtime/bin/java" --class-path "$(IFS=: && echo "${jars[*]}")")
-settings=$("${java[@]}" org.zinnia.tierlog.server.runtime.JvmSizing)
+java=$home_directory/runtime/bin/java
+"$java" --class-path "$lib_directory/*" org.zinnia.tierlog.server.runtime.ReplicaJars "${jars[@]}"
+settings=$("$java" --class-path "$(IFS=: && echo "${jars[*]}")" \
+  org.zinnia.tierlog.server.runtime.JvmSizing)
 mapfile -t options < <(grep '^-' <<<"$settings")
 training_log=$staging_directory/training.log
 # Adapters are machine code, which would tie the cache to this machine's processor.
-"${java[@]}" "${options[@]}" -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
+"$java" "${options[@]}" -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching \
   -XX:AOTCacheOutput="$home_directory/lib/replica.aot" \
-  org.zinnia.tierlog.server.training.TrainingRun "$staging_directory" &>"$training_log" || {
+  org.zinnia.tierlog.cli.StartTraining "$staging_directory" &>"$training_log" || {
   cat "$training_log" >&2
   exit 1
 }

@@ -75,6 +75,10 @@ public final class Tierlog {
   private Tierlog() {}
 
   public static void main(String[] arguments) {
+    System.exit(executeCommand(arguments));
+  }
+
+  static int executeCommand(String... arguments) {
     // Numbers in results and file names must have the same digits everywhere.
     Locale.setDefault(Locale.ROOT);
     List<Class<?>> commands = listCommands();
@@ -86,8 +90,7 @@ public final class Tierlog {
                     arguments.length > 0
                         && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(
-        createCommandLine(namedCommands.isEmpty() ? commands : namedCommands).execute(arguments));
+    return createCommandLine(namedCommands.isEmpty() ? commands : namedCommands).execute(arguments);
   }
 
   /** Returns the whole command tree. Tests redirect its output before they execute it. */

@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.transport.TlsIdentity;
 
@@ -42,6 +43,8 @@ final class ClientListener implements AutoCloseable {
             .withOption(ChannelOption.SO_REUSEADDR, true)
             .sslContext(
                 GrpcSslContexts.configure(identity.createServerBuilder(), SslProvider.OPENSSL)
+                    // The default would parse all of the JDK's root certificates.
+                    .trustManager(new PinnedTrustManager(_ -> false))
                     .build())
             .directExecutor()
             .maxInboundMessageSize(LogService.MAX_REQUEST_BYTES)

@@ -209,8 +209,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       new CandidateConnector(epochs, self, protocol::getStatus, transport::openLink)
           .startTimer(loops.getControlLoop());
       addResource(
-          new BackgroundTask(
-              "epoch discovery", lifecycle, () -> discovery.watchProgress(protocol)));
+          new BackgroundTask("epoch discovery", lifecycle, () -> watchProgress(discovery, hooks)));
       UpgradeWatch upgrade = new UpgradeWatch(new StagedBuild(config), epochs, protocol);
       addResource(
           new BackgroundTask("the upgrade watch", lifecycle, () -> stopForUpgrade(upgrade)));
@@ -324,6 +323,15 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   /** Returns whether the replica has stopped because its {@link StagedBuild} must take over. */
   public boolean isUpgradeDue() {
     return isUpgradeDue;
+  }
+
+  /** Under a slow clock, a lack of commits is no reason to ask peers for boundaries. */
+  private void watchProgress(EpochDiscovery discovery, ServerHooks hooks)
+      throws InterruptedException {
+    while (hooks.isClockSlow()) {
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    discovery.watchProgress(protocol);
   }
 
   private void stopForUpgrade(UpgradeWatch upgrade) throws InterruptedException {

@@ -65,6 +65,13 @@ public interface ServerHooks extends ConnectionHooks {
     return deadlineMs;
   }
 
+  /**
+   * Returns whether the replica's monotonic time is slower than real time. Called on any thread.
+   */
+  default boolean isClockSlow() {
+    return false;
+  }
+
   /** Returns the Unix time. Called on any thread. */
   default long getWallClockMs() {
     return System.currentTimeMillis();

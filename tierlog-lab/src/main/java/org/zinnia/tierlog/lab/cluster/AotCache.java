@@ -12,20 +12,20 @@ import org.zinnia.tierlog.server.runtime.JvmSizing;
 final class AotCache {
   private static final String TRAINING_CLASS = "org.zinnia.tierlog.lab.replica.LabTrainingRun";
   private static final int TIMEOUT_S = 300;
-  private static final int MIN_OWN_CORE_REPLICAS = 24;
+  private static final int MIN_OWN_CORE_MEMBERS = 24;
   private static final int MIN_REPLICAS = 64;
   private static final int MIN_REPLICAS_PER_CORE = 3;
 
   private AotCache() {}
 
   /**
-   * Returns true for a machine's only replica and for many with a core each, which are to run as
-   * they do from the tarball, and for so many that their starts save more time than the build
-   * takes; see journal/lab.md.
+   * Returns true for a machine's only replica and for a large lab's with a core each, which are to
+   * run as they do from the tarball, and for so many that their starts save more time than the
+   * build takes; see journal/lab.md.
    */
-  static boolean isWorthwhile(int startCount, JvmSizing sizing) {
+  static boolean isWorthwhile(int memberCount, int startCount, JvmSizing sizing) {
     return sizing.replicaCount() == 1
-        || (startCount >= MIN_OWN_CORE_REPLICAS && sizing.replicaCount() <= sizing.coreCount())
+        || (memberCount >= MIN_OWN_CORE_MEMBERS && sizing.replicaCount() <= sizing.coreCount())
         || startCount >= Math.max(MIN_REPLICAS, MIN_REPLICAS_PER_CORE * sizing.coreCount());
   }
 

@@ -105,7 +105,8 @@ public final class LabLauncher {
     if (stoppedCount > 0) {
       boolean usesAotCache =
           Objects.requireNonNullElse(
-              options.usesAotCache(), AotCache.isWorthwhile(stoppedCount, sizing));
+              options.usesAotCache(),
+              AotCache.isWorthwhile(lab.getMemberCount(), stoppedCount, sizing));
       if (usesAotCache) {
         progress.accept("building the JVMs' class cache");
       }

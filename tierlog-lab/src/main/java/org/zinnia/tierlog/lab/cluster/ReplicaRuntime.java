@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.lab.cluster;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.spi.ToolProvider;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.server.runtime.ReplicaJars;
 
 /**
  * The code and the JVM command of a lab's replicas. The lab keeps its own copy of the class path,
@@ -30,21 +30,19 @@ final class ReplicaRuntime {
       throws IOException {
     Path directory =
         Files.createTempDirectory(Files.createDirectories(getRuntimeDirectory(lab)), "jars-");
-    List<String> jars = new ArrayList<>();
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
-      Path source = Path.of(entry);
-      if (!entry.isEmpty() && Files.exists(source)) {
-        Path jar =
-            directory.resolve(
-                jars.size() + "-" + source.getFileName().toString().replace(".jar", "") + ".jar");
-        copyAsJar(source, jar);
-        jars.add(jar.toString());
-      }
+    List<Path> jars = new ArrayList<>();
+    for (Path source : ReplicaJars.listClassPath()) {
+      Path jar =
+          directory.resolve(
+              jars.size() + "-" + source.getFileName().toString().replace(".jar", "") + ".jar");
+      copyAsJar(source, jar);
+      ReplicaJars.prepareJar(jar);
+      jars.add(jar);
     }
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(jvmOptions);
-    command.addAll(List.of("--class-path", String.join(File.pathSeparator, jars)));
+    command.addAll(ReplicaJars.createOptions(jars));
     if (usesAotCache) {
       command.addAll(AotCache.buildCache(command, directory));
     }

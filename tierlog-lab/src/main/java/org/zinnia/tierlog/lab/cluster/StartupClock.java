@@ -4,8 +4,7 @@ package org.zinnia.tierlog.lab.cluster;
  * The monotonic time of a lab replica. Where many JVMs start on few cores, the last listens long
  * after the timeouts of the first have expired, and their retries would starve it. In such a start
  * this clock is suspended until all listen. It then runs at a sixteenth of real time, and doubles
- * its speed with each of the first commits. See journal/packed-machine.md. One thread makes all
- * calls.
+ * its speed with each of the first commits. See journal/packed-machine.md.
  */
 public final class StartupClock {
   /** The system property that makes a replica's clock start slowly. */
@@ -15,7 +14,7 @@ public final class StartupClock {
   static final int SLOW_COMMIT_COUNT = 4;
 
   private boolean isSuspended;
-  private int slowdown;
+  private volatile int slowdown;
   private long lastReadMs;
 
   // The real time and this clock's time at the last change of speed.
@@ -41,6 +40,11 @@ public final class StartupClock {
     return deadlineMs == Long.MAX_VALUE
         ? deadlineMs
         : realOriginMs + (deadlineMs - originMs) * slowdown;
+  }
+
+  /** The only method that any thread may call. */
+  public boolean isSlow() {
+    return slowdown > 1;
   }
 
   public boolean isSuspended() {

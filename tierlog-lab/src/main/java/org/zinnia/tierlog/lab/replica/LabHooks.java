@@ -87,6 +87,11 @@ final class LabHooks extends Liar {
   }
 
   @Override
+  public boolean isClockSlow() {
+    return clock.isSlow();
+  }
+
+  @Override
   public boolean isMigrationConfirmed() {
     return true;
   }

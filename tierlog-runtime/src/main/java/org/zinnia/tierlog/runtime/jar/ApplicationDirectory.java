@@ -67,11 +67,14 @@ public final class ApplicationDirectory implements ApplicationLoader {
   }
 
   private List<Path> listFiles() {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
     List<Path> files = new ArrayList<>();
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory, "*.jar")) {
       entries.forEach(files::add);
     } catch (IOException _) {
-      // A missing or unreadable directory provides no jar.
+      // An unreadable directory provides no jar.
     }
     return files.stream().filter(Files::isRegularFile).sorted().toList();
   }

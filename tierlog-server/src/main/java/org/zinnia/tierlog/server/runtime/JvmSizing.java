@@ -19,6 +19,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
   private static final double HEAP_SHARE = 0.5;
 
   private static final long MIN_HEAP_MIB = 64;
+  private static final long MIN_INITIAL_HEAP_MIB = 32;
   private static final long MAX_HEAP_MIB = 4096;
   private static final long MIN_DIRECT_MEMORY_MIB = 256;
 
@@ -35,7 +36,11 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=700",
           "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0");
+          "-XX:PerBytecodeTrapLimit=0",
+          // A method with a cached profile is optimised at its first notification. By default that
+          // is after 2,048 calls, which do not repay the compilation. See journal/fast-start.md.
+          "-XX:Tier2InvokeNotifyFreqLog=16",
+          "-XX:Tier2BackedgeNotifyFreqLog=19");
 
   /**
    * Where replicas share cores, the optimising compiler would starve them, and is off. C1 has no
@@ -50,17 +55,20 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTReplayTraining",
           "-Djdk.virtualThreadScheduler.parallelism=1",
+          // gRPC's buffer pool then grows by 512 KiB instead of 4 MiB.
+          "-Dio.netty.allocator.maxOrder=6",
           "-Dtierlog.lab.nativeDigests=true");
 
   /**
    * Prints the settings of a machine's only replica, one per line, for the launcher: environment
-   * variables, then options.
+   * variables, then options, including the part of this JVM's class path that a replica needs.
    */
   public static void main(String[] arguments) {
     ENVIRONMENT.forEach(
         (name, value) ->
             System.out.println(name + "=" + System.getenv().getOrDefault(name, value)));
     measureMachine(1).createOptions().forEach(System.out::println);
+    ReplicaJars.createOptions(ReplicaJars.listClassPath()).forEach(System.out::println);
   }
 
   public static JvmSizing measureMachine(int replicaCount) {
@@ -87,6 +95,8 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
         "-XX:ActiveProcessorCount=" + Math.max(2, coreCount / replicaCount),
         "-XX:+UseCompactObjectHeaders",
         "-XX:-UsePerfData",
+        // By default, each growth of the code cache by 15% causes a full collection.
+        "-XX:SweeperThreshold=60",
         "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
@@ -102,7 +112,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
     if (replicaCount > 1) {
       return List.of(
           "-XX:+UseSerialGC",
-          "-Xms" + Math.min(heapMib / 4, MAX_SHARED_INITIAL_HEAP_MIB) + "m",
+          "-Xms" + Math.clamp(heapMib / 4, MIN_INITIAL_HEAP_MIB, MAX_SHARED_INITIAL_HEAP_MIB) + "m",
           "-Xmn" + Math.min(heapMib / 8, MAX_SHARED_YOUNG_MIB) + "m");
     }
     return List.of(
