@@ -3,6 +3,9 @@ package org.zinnia.tierlog.lab.bench;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.HistogramIterationValue;
@@ -74,5 +77,24 @@ public final class LatencyHistogram {
     int length = histogram.encodeIntoCompressedByteBuffer(buffer);
     return new Snapshot(
         offeredCount, Base64.getEncoder().encodeToString(Arrays.copyOf(buffer.array(), length)));
+  }
+
+  static @Nullable Double computeWorstP99Ms(Collection<LatencyHistogram> histograms) {
+    double worstMs = 0;
+    for (LatencyHistogram histogram : histograms) {
+      Double p99Ms = histogram.computeQuantileMs(LatencyHistogram.P99);
+      if (p99Ms == null) {
+        return null;
+      }
+      worstMs = Math.max(worstMs, p99Ms);
+    }
+    return worstMs;
+  }
+
+  static Map<Integer, LatencyHistogram.Snapshot> createSnapshots(
+      Map<Integer, LatencyHistogram> histograms) {
+    Map<Integer, LatencyHistogram.Snapshot> snapshots = new TreeMap<>();
+    histograms.forEach((id, histogram) -> snapshots.put(id, histogram.createSnapshot()));
+    return snapshots;
   }
 }

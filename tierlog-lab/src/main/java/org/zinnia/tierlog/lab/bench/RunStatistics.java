@@ -1,8 +1,6 @@
 package org.zinnia.tierlog.lab.bench;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +15,8 @@ final class RunStatistics {
   record Snapshot(
       int warmUpS,
       Map<Integer, LatencyHistogram.Snapshot> seconds,
-      Map<Integer, LatencyHistogram.Snapshot> members,
+      MemberLatencies.Snapshot members,
+      Map<Integer, Long> lastLateReceiptsUs,
       LatencyHistogram.Snapshot sendLag,
       CommitTimeline.Snapshot timeline,
       long firstScheduledUs,
@@ -31,14 +30,17 @@ final class RunStatistics {
       long failoverCount,
       List<BenchResult.Deposition> depositions) {}
 
-  private static final int WINDOW_S = 10;
+  static final int WINDOW_S = 10;
 
   private final int warmUpS;
 
   /** By the second of the run in which an instruction was scheduled. */
   private final Map<Integer, LatencyHistogram> seconds = new TreeMap<>();
 
-  private final Map<Integer, LatencyHistogram> members = new HashMap<>();
+  /** By the same second, the time of the last receipt that exceeded the latency bound. */
+  private final Map<Integer, Long> lastLateReceiptsUs = new TreeMap<>();
+
+  private final MemberLatencies members = new MemberLatencies();
   private final LatencyHistogram sendLag = new LatencyHistogram();
   private final CommitTimeline timeline = new CommitTimeline();
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
@@ -66,7 +68,7 @@ final class RunStatistics {
     }
     firstScheduledUs = Math.min(firstScheduledUs, scheduledUs);
     getSecond(scheduledUs).recordOffer();
-    getHistogram(members, member).recordOffer();
+    members.getHistogram(getWindowStartS(convertToS(scheduledUs)), member).recordOffer();
   }
 
   /** Records an instruction's first receipt, against the scheduled time of its first row. */
@@ -78,7 +80,12 @@ final class RunStatistics {
       return;
     }
     getSecond(scheduledUs).recordLatency(completedUs - scheduledUs);
-    getHistogram(members, member).recordLatency(completedUs - scheduledUs);
+    members
+        .getHistogram(getWindowStartS(convertToS(scheduledUs)), member)
+        .recordLatency(completedUs - scheduledUs);
+    if (completedUs - scheduledUs > FaultImpact.LATENCY_BOUND_MS * 1000L) {
+      lastLateReceiptsUs.merge(convertToS(scheduledUs), completedUs, Math::max);
+    }
     timeline.recordOutstanding(scheduledUs, completedUs);
   }
 
@@ -127,7 +134,7 @@ final class RunStatistics {
     Map<Integer, LatencyHistogram> windows = new TreeMap<>();
     seconds.forEach(
         (second, histogram) ->
-            getHistogram(windows, second - (second - warmUpS) % WINDOW_S).addHistogram(histogram));
+            getHistogram(windows, getWindowStartS(second)).addHistogram(histogram));
     windows.values().forEach(total::addHistogram);
     long savedCount = total.getCompletedCount();
     return new BenchResult(
@@ -139,9 +146,9 @@ final class RunStatistics {
             total.computeQuantileMs(LatencyHistogram.P99),
             total.computeQuantileMs(LatencyHistogram.P999),
             total.computeQuantileMs(LatencyHistogram.MAX)),
-        computeWorstP99Ms(seconds.values()),
-        computeWorstP99Ms(windows.values()),
-        computeWorstP99Ms(members.values()),
+        LatencyHistogram.computeWorstP99Ms(seconds.values()),
+        LatencyHistogram.computeWorstP99Ms(windows.values()),
+        members.computeWorstP99Ms(),
         timeline.computeMaxGapMs(),
         sendLag.computeQuantileMs(LatencyHistogram.P99),
         retryCount,
@@ -152,7 +159,8 @@ final class RunStatistics {
         failoverCount,
         faults,
         faultErrors,
-        FaultImpact.computeImpacts(faults, summarizeWindows(seconds), depositions),
+        FaultImpact.computeImpacts(
+            faults, summarizeWindows(seconds), depositions, members, lastLateReceiptsUs),
         List.copyOf(depositions),
         summarizeWindows(windows),
         summarizeWindows(seconds),
@@ -162,8 +170,9 @@ final class RunStatistics {
   Snapshot createSnapshot() {
     return new Snapshot(
         warmUpS,
-        createSnapshots(seconds),
-        createSnapshots(members),
+        LatencyHistogram.createSnapshots(seconds),
+        members.createSnapshot(),
+        new TreeMap<>(lastLateReceiptsUs),
         sendLag.createSnapshot(),
         timeline.createSnapshot(),
         firstScheduledUs,
@@ -180,7 +189,10 @@ final class RunStatistics {
 
   void addSnapshot(Snapshot snapshot) {
     snapshot.seconds().forEach((second, part) -> getHistogram(seconds, second).addSnapshot(part));
-    snapshot.members().forEach((member, part) -> getHistogram(members, member).addSnapshot(part));
+    members.addSnapshot(snapshot.members());
+    snapshot
+        .lastLateReceiptsUs()
+        .forEach((second, timeUs) -> lastLateReceiptsUs.merge(second, timeUs, Math::max));
     sendLag.addSnapshot(snapshot.sendLag());
     timeline.addSnapshot(snapshot.timeline());
     firstScheduledUs = Math.min(firstScheduledUs, snapshot.firstScheduledUs());
@@ -196,7 +208,15 @@ final class RunStatistics {
   }
 
   private LatencyHistogram getSecond(long scheduledUs) {
-    return getHistogram(seconds, (int) (scheduledUs / 1_000_000));
+    return getHistogram(seconds, convertToS(scheduledUs));
+  }
+
+  private int getWindowStartS(int second) {
+    return second - (second - warmUpS) % WINDOW_S;
+  }
+
+  private static int convertToS(long timeUs) {
+    return (int) (timeUs / 1_000_000);
   }
 
   boolean isWarmUp(long scheduledUs) {
@@ -221,24 +241,5 @@ final class RunStatistics {
         histogram.getCompletedCount(),
         histogram.computeQuantileMs(LatencyHistogram.P50),
         histogram.computeQuantileMs(LatencyHistogram.P99));
-  }
-
-  private static @Nullable Double computeWorstP99Ms(Collection<LatencyHistogram> histograms) {
-    double worstMs = 0;
-    for (LatencyHistogram histogram : histograms) {
-      Double p99Ms = histogram.computeQuantileMs(LatencyHistogram.P99);
-      if (p99Ms == null) {
-        return null;
-      }
-      worstMs = Math.max(worstMs, p99Ms);
-    }
-    return worstMs;
-  }
-
-  private static Map<Integer, LatencyHistogram.Snapshot> createSnapshots(
-      Map<Integer, LatencyHistogram> histograms) {
-    Map<Integer, LatencyHistogram.Snapshot> snapshots = new TreeMap<>();
-    histograms.forEach((id, histogram) -> snapshots.put(id, histogram.createSnapshot()));
-    return snapshots;
   }
 }

@@ -8,13 +8,14 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.lab.bench.FaultImpact;
 import org.zinnia.tierlog.lab.bench.LatencyHistogram;
 import org.zinnia.tierlog.lab.history.HistoryEvent;
 
 /** Latencies and rates of a history, for any members and seconds. */
 final class HistoryFigures {
   /** An instruction that takes longer than this is part of a backlog. */
-  private static final long BACKLOG_LATENCY_US = 2_000_000;
+  private static final long BACKLOG_LATENCY_US = FaultImpact.LATENCY_BOUND_MS * 1000L;
 
   private record Cell(int member, int scheduledS) {}
 

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -34,10 +35,17 @@ class FaultImpactTest {
             new BenchResult.Deposition(31_000_000, 0, 2),
             new BenchResult.Deposition(31_000_000, 1, 1));
 
-    assertThat(FaultImpact.computeImpacts(faults, timeline, depositions))
+    MemberLatencies members = new MemberLatencies();
+    recordLatency(members.getHistogram(10, 1), 2000);
+    recordLatency(members.getHistogram(10, 3), 1000);
+    members.getHistogram(30, 1).recordOffer();
+    Map<Integer, Long> lastLateReceiptsUs = Map.of(7, 19_000_000L, 12, 16_500_000L);
+
+    assertThat(
+            FaultImpact.computeImpacts(faults, timeline, depositions, members, lastLateReceiptsUs))
         .containsExactly(
-            new FaultImpact(10, FaultAction.PAUSE, SELECTOR, 3000.0, 3, 0, 1),
-            new FaultImpact(30, FaultAction.PAUSE, SELECTOR, null, 0, 1, 0));
+            new FaultImpact(10, FaultAction.PAUSE, SELECTOR, 3000.0, 1.0, 1.5, 3, 0, 1),
+            new FaultImpact(30, FaultAction.PAUSE, SELECTOR, null, null, null, 0, 1, 0));
   }
 
   @Test
@@ -60,7 +68,12 @@ class FaultImpactTest {
         (atS + 5) * 1_000_000L);
   }
 
+  private static void recordLatency(LatencyHistogram histogram, long latencyUs) {
+    histogram.recordOffer();
+    histogram.recordLatency(latencyUs);
+  }
+
   private static BenchResult.Window createSecond(long startS, @Nullable Double p99Ms) {
-    return new BenchResult.Window(startS, 100, 100, 500.0, p99Ms);
+    return new BenchResult.Window(startS, 100, p99Ms == null ? 90 : 100, 500.0, p99Ms);
   }
 }
