@@ -27,7 +27,7 @@ cp "$lib_directory"/*.jar "$home_directory/lib"
 cp -r "$root_directory"/{packaging/bin,deploy,docs,journal,networks,scenarios} \
   "$root_directory"/{README.md,CHANGELOG.md,LICENSE} "$home_directory"
 # The docs link to the API definitions by these paths.
-tar --create --exclude=node_modules --exclude=target --directory "$root_directory" examples \
+tar --create --exclude=node_modules --exclude=target --directory "$root_directory" examples verifier \
   tierlog-{protocol,gateway}/src/main/proto tierlog-gateway/src/main/resources/openapi.yaml |
   tar --extract --directory "$home_directory"
 

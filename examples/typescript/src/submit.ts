@@ -1,16 +1,16 @@
 // Saves one payment through a gateway, and prints the receipt that proves its outcome.
 // Usage: submit.js HOST:PORT IDEMPOTENCY_KEY FROM TO AMOUNT
 
+import assert from "node:assert/strict";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { Client, credentials } from "@grpc/grpc-js";
 import { loadSync, type ServiceDefinition } from "@grpc/proto-loader";
-import { check } from "./encoding.js";
 
 const PROTO_URL = new URL("../gateway.proto", import.meta.url);
 
 const [address, idempotencyKey, from, to, amount] = process.argv.slice(2);
-check(
+assert(
   address !== undefined && /^[0-9]{1,18}$/.test(amount ?? ""),
   "usage: submit.js HOST:PORT IDEMPOTENCY_KEY FROM TO AMOUNT",
 );
@@ -20,7 +20,7 @@ const client = new Client(address, credentials.createInsecure());
 
 function callMethod<Response>(name: string, request: object): Promise<Response> {
   const method = service[name];
-  check(method !== undefined, `the gateway has no method ${name}`);
+  assert(method !== undefined, `the gateway has no method ${name}`);
   const { path, requestSerialize, responseDeserialize } = method;
   return promisify<object | undefined>((callback) =>
     client.makeUnaryRequest(path, requestSerialize, responseDeserialize, request, callback),
@@ -31,7 +31,7 @@ const { results } = await callMethod<{ results: { status: string }[] }>("SubmitP
   payments: [{ idempotencyKey, from, to, amount }],
 });
 const status = results[0]?.status;
-check(
+assert(
   status === "SUBMIT_STATUS_SAVED" || status === "SUBMIT_STATUS_REPLAYED",
   `the payment has the status ${status}`,
 );

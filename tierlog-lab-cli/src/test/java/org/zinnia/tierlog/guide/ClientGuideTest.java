@@ -24,7 +24,7 @@ class ClientGuideTest {
       """
       set -euo pipefail
       tar -C "$ROOT" -c --exclude=target --exclude=node_modules --exclude=build \
-        .mvn pom.xml examples $(cd "$ROOT" && echo tierlog-*) | tar -x
+        .mvn pom.xml LICENSE examples verifier $(cd "$ROOT" && echo tierlog-*) | tar -x
       cat >tierlog <<END
       #!/bin/sh
       [ "\\$1" = lab ] || exec "$TARBALL/bin/tierlog" "\\$@"
@@ -45,7 +45,7 @@ class ClientGuideTest {
   void theCommandsPrintWhatTheGuideShows() throws Exception {
     String guide = readGuide("client-guide.md");
     if (System.getenv("CI") == null) {
-      guide = guide.replaceFirst("(?s)## The Java SDK.*(?=## Stop)", "");
+      guide = guide.replaceFirst("(?s)## The Java SDK.*(?=## Store a feed)", "");
     }
 
     checkGuide(guide);

@@ -31,8 +31,9 @@ export interface Receipt {
 }
 
 /** Parses every number as a bigint, because indexes and balances have 64 bits. */
-export const readJson = (path: string) =>
-  parse(new TextDecoder().decode(readFileSync(path)), null, BigInt);
+export const parseJson = (text: string): unknown => parse(text, null, BigInt);
+
+export const readJson = (path: string) => parseJson(new TextDecoder().decode(readFileSync(path)));
 
 /** Adds the boundaries from the epoch chain file beside the receipt, if it has none of its own. */
 export function readReceipt(path: string): Receipt {
@@ -94,7 +95,7 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
     const isOfLedger = isLedgerReceipt(genesis, receipt, epoch.number);
     return { ...entry, outcome: undefined, isOfLedger };
   }
-  // This example shows no time, so it does not read block_proof, whose epoch may be the latest.
+  // This verifier returns no time, so it does not read block_proof, whose epoch may be the latest.
   followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
   const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
   const { order } = outcomeProof;

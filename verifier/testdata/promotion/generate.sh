@@ -3,7 +3,7 @@
 # and one from after its promotion. The replicas listen on ten ports from BASE_PORT on.
 set -euo pipefail
 output_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-cd "$output_directory/../../../.."
+cd "$output_directory/../../.."
 lab=$(mktemp -d)
 port=${BASE_PORT:-24100}
 trap 'jobs -p | xargs -r kill; wait; ./tierlog lab down --dir "$lab" && rm -r "$lab"' EXIT

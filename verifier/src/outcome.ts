@@ -8,7 +8,7 @@ import { foldPath, readPath } from "./proof.js";
 const OUTCOMES_LEAF = Buffer.of(3);
 
 /** Indexed by the codes of docs/ledger.md. */
-const OUTCOME_NAMES: Record<number, string> = {
+export const OUTCOME_NAMES: Record<number, string> = {
   0: "settled",
   1: "malformed",
   2: "not_payer_member",
@@ -35,16 +35,26 @@ const OUTCOME_NAMES: Record<number, string> = {
   255: "application_error",
 };
 
-export const readOutcomeProof = (decoder: Decoder) => ({
-  order: readOrderCertificate(decoder),
-  summary: decoder.readWithEncoding(() => ({
+export const readSummary = (decoder: Decoder) =>
+  decoder.readWithEncoding(() => ({
     block: readProposalRef(decoder),
     logSize: decoder.readInt64(),
     leafCount: decoder.readInt64(),
     outcomeRoot: decoder.readHash(),
     streamsDigest: decoder.readHash(),
     applicationDigest: decoder.readHash(),
-  })),
+  }));
+
+export function checkSummary(summary: ReturnType<typeof readSummary>, stateDigest: Buffer): void {
+  check(
+    hashInDomain("state", summary.encoding).equals(stateDigest),
+    "the state is not the certified one",
+  );
+}
+
+export const readOutcomeProof = (decoder: Decoder) => ({
+  order: readOrderCertificate(decoder),
+  summary: readSummary(decoder),
   block: decoder.readWithEncoding(() => ({
     firstIndex: decoder.readInt64(),
     codes: decoder.readBytes(),
@@ -59,8 +69,7 @@ export function verifyOutcome(
   schemaProof: string | undefined,
 ): string {
   const { order, summary, block, path } = proof;
-  const stateDigest = hashInDomain("state", summary.encoding);
-  check(stateDigest.equals(order.checkpoint.stateDigest), "the state is not the certified one");
+  checkSummary(summary, order.checkpoint.stateDigest);
   const root = foldPath(path, computeSha256(OUTCOMES_LEAF, block.encoding));
   check(root.equals(summary.outcomeRoot), "the outcomes are not in the state");
   const names =

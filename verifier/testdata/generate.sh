@@ -3,7 +3,7 @@
 # committees, after a governance record that removed member 3 and replaced the keys of member 5.
 set -euo pipefail
 output_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-cd "$output_directory/../../.."
+cd "$output_directory/../.."
 lab=$(mktemp -d)
 trap './tierlog lab down --dir "$lab" && rm -r "$lab"' EXIT
 

@@ -35,7 +35,7 @@ const EXTENSION_MARKER = 0xff;
 export const encodeExtension = (value: Buffer | undefined) =>
   Buffer.concat(value ? [Buffer.of(EXTENSION_MARKER), value] : []);
 
-export const computeSha256 = (...parts: Buffer[]) =>
+export const computeSha256 = (...parts: Buffer[]): Buffer =>
   createHash("sha256").update(Buffer.concat(parts)).digest();
 
 export const encodeTag = (domain: string) => encodeString(`tierlog/1/${domain}`);
@@ -49,9 +49,13 @@ export class Decoder {
   private constructor(private readonly input: Buffer) {}
 
   static decodeHex<T>(text: string, read: (decoder: Decoder) => T): T {
-    const decoder = new Decoder(parseHex(text));
+    return Decoder.decodeBytes(parseHex(text), read);
+  }
+
+  static decodeBytes<T>(input: Buffer, read: (decoder: Decoder) => T): T {
+    const decoder = new Decoder(input);
     const value = read(decoder);
-    check(decoder.offset === decoder.input.length, "an encoding has trailing bytes");
+    check(!decoder.hasRemaining(), "an encoding has trailing bytes");
     return value;
   }
 
@@ -66,6 +70,14 @@ export class Decoder {
   readInt64 = () => this.readFixed(8).readBigInt64BE();
   readHash = () => this.readFixed(32);
   readBytes = () => this.readFixed(this.readInt32());
+
+  hasRemaining = () => this.offset < this.input.length;
+
+  /** Reads an unsigned LEB128 number. */
+  readVarint(): bigint {
+    const byte = this.readByte();
+    return BigInt(byte & 0x7f) + (byte < 0x80 ? 0n : this.readVarint() << 7n);
+  }
 
   readList<T>(read: (decoder: Decoder) => T): T[] {
     const count = this.readInt32();

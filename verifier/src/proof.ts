@@ -1,10 +1,19 @@
 // Merkle proofs of docs/formats.md: from an instruction to a checkpoint's log root.
 
 import { check, computeSha256, type Decoder } from "./encoding.js";
+import { INNER_NODE } from "./state.js";
 
-const INSTRUCTION_LEAF = Buffer.of(0);
-const INNER_NODE = Buffer.of(1);
-const RUN_LEAF = Buffer.of(2);
+export const INSTRUCTION_LEAF = Buffer.of(0);
+export const RUN_LEAF = Buffer.of(2);
+
+type Path = ReturnType<typeof readPath>;
+
+export interface LogEntry {
+  /** `member:stream:sequence` */
+  id: string;
+  index: bigint;
+  instruction: Buffer;
+}
 
 export const readPath = (decoder: Decoder) => ({
   index: decoder.readInt64(),
@@ -21,10 +30,8 @@ function readBundlePrefix(decoder: Decoder) {
     : { member: firstWord, stream: secondWord };
 }
 
-export const readInstructionProof = (decoder: Decoder) => ({
-  instruction: decoder.readBytes(),
-  path: readPath(decoder),
-  run: decoder.readWithEncoding(() => ({
+export const readRun = (decoder: Decoder) =>
+  decoder.readWithEncoding(() => ({
     ...readBundlePrefix(decoder),
     firstSequence: decoder.readInt64(),
     writerId: decoder.readInt64(),
@@ -32,12 +39,31 @@ export const readInstructionProof = (decoder: Decoder) => ({
     bundleRoot: decoder.readHash(),
     skippedCount: BigInt(decoder.readInt32()),
     firstIndex: decoder.readInt64(),
-  })),
+  }));
+
+/** `position` counts the instructions of the run's bundle from 0. */
+export function createEntry(
+  run: ReturnType<typeof readRun>,
+  position: bigint,
+  instruction: Buffer,
+): LogEntry {
+  check(position >= run.skippedCount, "the instruction was skipped as a duplicate");
+  return {
+    id: `${run.member}:${run.stream}:${run.firstSequence + position}`,
+    index: run.firstIndex + position - run.skippedCount,
+    instruction,
+  };
+}
+
+export const readInstructionProof = (decoder: Decoder) => ({
+  instruction: decoder.readBytes(),
+  path: readPath(decoder),
+  run: readRun(decoder),
   runPath: readPath(decoder),
   blockPath: readPath(decoder),
 });
 
-export function foldPath(path: ReturnType<typeof readPath>, leaf: Buffer): Buffer {
+export function foldPath(path: Path, leaf: Buffer): Buffer {
   check(path.index >= 0n && path.index < path.leafCount, "a path's index is outside its tree");
   const siblings = [...path.siblings];
   let hash = leaf;
@@ -53,18 +79,41 @@ export function foldPath(path: ReturnType<typeof readPath>, leaf: Buffer): Buffe
   return hash;
 }
 
+/** Returns the root above consecutive `leaves`, from the paths of the first and the last. */
+export function foldRange(first: Path, last: Path, leaves: Buffer[]): Buffer {
+  check(
+    first.index >= 0n &&
+      last.index < first.leafCount &&
+      last.leafCount === first.leafCount &&
+      last.index - first.index + 1n === BigInt(leaves.length),
+    "the paths are of another range",
+  );
+  function foldNode(start: bigint, leafCount: bigint, depth: number): Buffer {
+    if (leafCount > 1n && start <= last.index && start + leafCount > first.index) {
+      const leftCount = 1n << BigInt((leafCount - 1n).toString(2).length - 1);
+      const left = foldNode(start, leftCount, depth + 1);
+      return computeSha256(
+        INNER_NODE,
+        left,
+        foldNode(start + leftCount, leafCount - leftCount, depth + 1),
+      );
+    }
+    const hash =
+      leaves[Number(start - first.index)] ??
+      (start < first.index ? first : last).siblings.at(-depth);
+    check(hash !== undefined, "a path has too few siblings");
+    return hash;
+  }
+  return foldNode(0n, first.leafCount, 0);
+}
+
 /** Returns what the proof shows, or throws if it does not lead to `logRoot`. */
 export function verifyInstruction(proof: ReturnType<typeof readInstructionProof>, logRoot: Buffer) {
   const { instruction, path, run } = proof;
   check(path.leafCount === run.instructionCount, "the path is of a bundle of another size");
-  check(path.index >= run.skippedCount, "the instruction was skipped as a duplicate");
   const bundleRoot = foldPath(path, computeSha256(INSTRUCTION_LEAF, instruction));
   check(bundleRoot.equals(run.bundleRoot), "the instruction is not in the bundle");
   const blockRoot = foldPath(proof.runPath, computeSha256(RUN_LEAF, run.encoding));
   check(foldPath(proof.blockPath, blockRoot).equals(logRoot), "the bundle is not in the log");
-  return {
-    id: `${run.member}:${run.stream}:${run.firstSequence + path.index}`,
-    index: run.firstIndex + path.index - run.skippedCount,
-    instruction,
-  };
+  return createEntry(run, path.index, instruction);
 }

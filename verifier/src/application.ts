@@ -1,21 +1,10 @@
 // The section "Applications" of docs/formats.md: which one executed an index, and its outcome names.
 
-import {
-  check,
-  computeSha256,
-  Decoder,
-  encodeExtension,
-  encodeList,
-  encodeString,
-  parseHex,
-} from "./encoding.js";
+import { check, Decoder, encodeExtension, encodeList, encodeString, parseHex } from "./encoding.js";
+import { findPage, readStateProof, STEM_OFFSET } from "./state.js";
 
-const INNER_NODE = Buffer.of(1);
-const ROW_PAGE_LEAF = Buffer.of(16);
-const NODE_TAGS = { pruned: 0, branch: 1, page: 2 };
 const OUTCOMES_STEM = Buffer.of(240, 2, 0);
 const WIDTH_OFFSET = 32;
-const STEM_OFFSET = 34;
 const VALUES_OFFSET = STEM_OFFSET + OUTCOMES_STEM.length;
 
 export interface Application {
@@ -64,29 +53,11 @@ export function isLedgerIndex(
   return !jar && !isReplaced;
 }
 
-/** Returns the hash of a node of a state proof, and appends its pages to `pages`. */
-function readNode(decoder: Decoder, pages: Buffer[]): Buffer {
-  const tag = decoder.readByte();
-  if (tag === NODE_TAGS.pruned) {
-    return decoder.readHash();
-  }
-  if (tag === NODE_TAGS.branch) {
-    return computeSha256(INNER_NODE, readNode(decoder, pages), readNode(decoder, pages));
-  }
-  check(tag === NODE_TAGS.page, `a node of the schema proof has the unknown tag ${tag}`);
-  const page = decoder.readBytes();
-  pages.push(page);
-  return computeSha256(ROW_PAGE_LEAF, page);
-}
-
 /** Returns the names of the outcome codes in the state with `applicationDigest`, or throws. */
 export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffer) {
-  const pages: Buffer[] = [];
-  const root = Decoder.decodeHex(schemaProof, (decoder) => readNode(decoder, pages));
-  check(root.equals(applicationDigest), "the schema is not in the state");
-  const page = pages.find((other) =>
-    other.subarray(STEM_OFFSET, VALUES_OFFSET).equals(OUTCOMES_STEM),
-  );
+  const proof = Decoder.decodeHex(schemaProof, readStateProof);
+  check(proof.root.equals(applicationDigest), "the schema is not in the state");
+  const page = findPage(proof, OUTCOMES_STEM);
   check(page !== undefined, "the schema proof omits the outcome codes");
   const codes = [...Array(256).keys()].filter(
     (code) => page.readUInt8(code >> 3) & (1 << (code & 7)),

@@ -3,7 +3,7 @@
 # pin the example application. The replicas listen on eight ports from BASE_PORT on.
 set -euo pipefail
 output_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
-cd "$output_directory/../../../.."
+cd "$output_directory/../../.."
 lab=$(mktemp -d)
 trap './tierlog lab down --dir "$lab" && rm -r "$lab"' EXIT
 

@@ -1,0 +1,185 @@
+// The section "Feed page file" of docs/formats.md.
+
+import { isLedgerIndex } from "./application.js";
+import { readOrderCertificate, verifyOrder } from "./certificate.js";
+import { createFirstEpoch, createNextEpoch, type Epoch, type Genesis } from "./cluster.js";
+import { check, Decoder } from "./encoding.js";
+import { verifyEntries } from "./entries.js";
+import { formatCursor, parseCursor, verifyEvents } from "./events.js";
+import { checkSummary, readSummary } from "./outcome.js";
+import type { LogEntry } from "./proof.js";
+import { areOfOneLog } from "./term.js";
+
+export const FEED_PAGE_FORMAT = "tierlog-feed-page/1";
+
+const FIELD_COUNT = 10;
+const FIRST_VERSION_WITH_FEEDS = 4;
+
+type Order = ReturnType<typeof readOrderCertificate>;
+
+/** A feed page file as `parseJson` returns it, not yet verified. */
+export interface FeedPage {
+  format: string;
+  cluster_id: string;
+  member: bigint;
+  cursor: string;
+  next_cursor: string;
+  order_certificate: string;
+  state_summary: string;
+  feed_proof: string;
+  entries_proof: string;
+  epoch_boundaries: string[];
+}
+
+/** What the caller has asked for. A valid page of another member or cursor would hide events. */
+export interface FeedRequest {
+  member: number;
+  /** A log index, or the `nextCursor` of the previous page. */
+  cursor: string;
+  /** The `certificate` of the previous page. It shows whether a recovery plan has discarded that. */
+  previousCertificate?: string | undefined;
+}
+
+export interface FeedEvent {
+  /** The index of its instruction, or for a hook that of the log's next instruction. */
+  position: bigint;
+  /** The certified Unix time of its block. */
+  timestampMs: bigint;
+  type: number;
+  payload: Buffer;
+  /** Undefined for the event of a hook. */
+  entry: LogEntry | undefined;
+  /** False if an application jar has executed `position`. */
+  isOfLedger: boolean;
+}
+
+export interface VerifiedFeedPage {
+  events: FeedEvent[];
+  nextCursor: string;
+  certificate: string;
+  /** Whether the feed has no later event in the state with `logSize`, which may be an old one. */
+  isLast: boolean;
+  logSize: bigint;
+}
+
+/** Verifies the feed pages of one cluster, and each epoch boundary only once. */
+export class FeedVerifier {
+  // Both are indexed by epoch number.
+  readonly #epochs: Epoch[];
+  readonly #boundaries: Order[] = [];
+  readonly #genesis: Genesis;
+
+  constructor(genesis: Genesis) {
+    this.#genesis = genesis;
+    this.#epochs = [createFirstEpoch(genesis)];
+  }
+
+  /** Returns how many boundaries later pages may omit: the `first_epoch` of a gateway's request. */
+  getBoundaryCount(): number {
+    return this.#boundaries.length;
+  }
+
+  /** Returns the first events that `request` selects, with none missing, or throws. */
+  verifyPage(page: FeedPage, request: FeedRequest): VerifiedFeedPage {
+    check(page.format === FEED_PAGE_FORMAT, `format is ${page.format}`);
+    check(Object.keys(page).length === FIELD_COUNT, `expected exactly ${FIELD_COUNT} fields`);
+    check(
+      page.cluster_id === this.#getEpoch(0n).clusterId.toString("hex"),
+      "it is of another cluster",
+    );
+    const cursor = parseCursor(request.cursor);
+    check(Number(page.member) === request.member, `it is of member ${page.member}`);
+    check(page.cursor === formatCursor(cursor), `it starts at the cursor ${page.cursor}`);
+    const { checkpoint } = this.#verifyCertificate(page, request.previousCertificate);
+    this.#checkActivation(checkpoint.epoch, cursor.firstIndex);
+    const summary = Decoder.decodeHex(page.state_summary, readSummary);
+    checkSummary(summary, checkpoint.stateDigest);
+
+    const proven = verifyEvents(page.feed_proof, request.member, cursor, summary.applicationDigest);
+    const entries = verifyEntries(page.entries_proof, checkpoint.logRoot);
+    const omitted = proven.events.find(
+      (event) => event.hasInstruction && !entries.has(event.position),
+    );
+    check(
+      omitted === undefined || [...entries.keys()].every((index) => index < omitted.position),
+      `the page omits the instruction at index ${omitted?.position}`,
+    );
+    const nextCursor = formatCursor(omitted?.cursor ?? proven.nextCursor);
+    check(page.next_cursor === nextCursor, `the proof shows the next cursor ${nextCursor}`);
+
+    const boundaries = this.#boundaries.map((boundary) => ({
+      ...boundary.checkpoint,
+      application: boundary.checkpoint.nextEpoch?.record?.application,
+    }));
+    const hasHadJar =
+      this.#genesis.application?.jar_sha256 ||
+      boundaries.some(({ application }) => application?.jar);
+    const events = proven.events
+      .slice(0, omitted && proven.events.indexOf(omitted))
+      .map(({ position, timestampMs, type, payload, hasInstruction }) => ({
+        position,
+        timestampMs,
+        type,
+        payload,
+        entry: hasInstruction ? entries.get(position) : undefined,
+        isOfLedger: !hasHadJar || isLedgerIndex(this.#genesis.application, boundaries, position),
+      }));
+    const isLast = proven.isLast && omitted === undefined;
+    return {
+      events,
+      nextCursor,
+      certificate: page.order_certificate,
+      isLast,
+      logSize: summary.logSize,
+    };
+  }
+
+  #getEpoch(number: bigint): Epoch {
+    const epoch = this.#epochs[Number(number)];
+    check(epoch !== undefined, `the boundaries do not lead to epoch ${number}`);
+    return epoch;
+  }
+
+  #addBoundary(boundary: Order): void {
+    const { checkpoint } = boundary;
+    const known = this.#boundaries[Number(checkpoint.epoch)];
+    if (known !== undefined) {
+      check(known.checkpoint.encoding.equals(checkpoint.encoding), "a boundary is of another log");
+      return;
+    }
+    const epoch = this.#getEpoch(checkpoint.epoch);
+    verifyOrder(boundary, epoch);
+    check(checkpoint.nextEpoch !== undefined, "a boundary does not end its epoch");
+    this.#epochs.push(createNextEpoch(epoch, checkpoint.nextEpoch));
+    this.#boundaries.push(boundary);
+  }
+
+  #verifyCertificate(page: FeedPage, previousCertificate: string | undefined): Order {
+    for (const encoded of page.epoch_boundaries) {
+      this.#addBoundary(Decoder.decodeHex(encoded, readOrderCertificate));
+    }
+    const order = Decoder.decodeHex(page.order_certificate, readOrderCertificate);
+    verifyOrder(order, this.#getEpoch(order.checkpoint.epoch));
+    const previous = Decoder.decodeHex(
+      previousCertificate ?? page.order_certificate,
+      readOrderCertificate,
+    );
+    check(
+      areOfOneLog([previous, order], this.#boundaries),
+      "a recovery plan has discarded this page or the previous one",
+    );
+    return order;
+  }
+
+  /** Payments before protocol version 4 have no events, so a page would silently lack them. */
+  #checkActivation(epochNumber: bigint, firstIndex: bigint): void {
+    const hasFeeds = (epoch: Epoch) => epoch.protocolVersion >= FIRST_VERSION_WITH_FEEDS;
+    check(hasFeeds(this.#getEpoch(epochNumber)), "its protocol version has no feeds");
+    const minIndex =
+      this.#boundaries[this.#epochs.findIndex(hasFeeds) - 1]?.checkpoint.logSize ?? 0n;
+    check(
+      firstIndex >= minIndex,
+      `the cursor has index ${firstIndex}, but events start at index ${minIndex}`,
+    );
+  }
+}

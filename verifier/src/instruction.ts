@@ -1,0 +1,134 @@
+// The instructions of docs/ledger.md.
+
+const TRANSFER_HEADER_BYTES = 25;
+const EXPIRING_HEADER_BYTES = 41;
+const LEDGER_PREFIX = Buffer.from("\x03TLLEDGER");
+const FIRST_LEG_OFFSET = 12;
+const LEG_BYTES = 27;
+const MAX_LEG_COUNT = 64;
+
+/** Accounts are `member:index`. A funding has no payer, and a defunding no payee. */
+export interface Leg {
+  payer?: string;
+  payee?: string;
+  /** In minor units. */
+  amount: bigint;
+  /** Absent for a plain transfer, which is in the default currency. */
+  currency?: string;
+}
+
+export interface Instruction {
+  kind: "transfer" | "open" | "close" | "fund" | "defund" | "linked" | "reserve" | "post" | "void";
+  legs: Leg[];
+  /** The account that is opened or closed. */
+  account?: string;
+  /** That of an opened account. */
+  currency?: string;
+  reservationId?: bigint;
+}
+
+const readAccount = (bytes: Buffer, offset: number) =>
+  `${bytes.readInt32BE(offset)}:${bytes.readInt32BE(offset + 4)}`;
+
+function readCurrency(bytes: Buffer, offset: number): string {
+  const code = bytes.toString("latin1", offset, offset + 3);
+  if (!/^[A-Z]{3}$/.test(code)) {
+    throw new RangeError("expected a currency code");
+  }
+  return code;
+}
+
+const readMoney = (bytes: Buffer, offset: number) => ({
+  amount: bytes.readBigInt64BE(offset),
+  currency: readCurrency(bytes, offset + 8),
+});
+
+function readLegs(fields: Buffer): Leg[] {
+  const length = fields.readInt32BE(FIRST_LEG_OFFSET - 4);
+  if (length < 1 || length > MAX_LEG_COUNT) {
+    throw new RangeError(`leg count is ${length}, expected 1 to ${MAX_LEG_COUNT}`);
+  }
+  return Array.from({ length }, (_, index) => {
+    const leg = fields.subarray(FIRST_LEG_OFFSET + index * LEG_BYTES);
+    return { payer: readAccount(leg, 0), payee: readAccount(leg, 8), ...readMoney(leg, 16) };
+  });
+}
+
+/** Indexed by kind. Each throws a RangeError if the fields are malformed. */
+const PARSERS: ((fields: Buffer) => Instruction)[] = [
+  (fields) => ({
+    kind: "open",
+    legs: [],
+    account: readAccount(fields, 0),
+    currency: readCurrency(fields, 8),
+  }),
+  (fields) => ({ kind: "close", legs: [], account: readAccount(fields, 0) }),
+  (fields) => ({
+    kind: "fund",
+    legs: [{ payee: readAccount(fields, 0), ...readMoney(fields, 8) }],
+  }),
+  (fields) => ({
+    kind: "defund",
+    legs: [{ payer: readAccount(fields, 0), ...readMoney(fields, 8) }],
+  }),
+  (fields) => ({ kind: "linked", legs: readLegs(fields) }),
+  (fields) => ({ kind: "reserve", legs: readLegs(fields) }),
+  (fields) => ({ kind: "post", legs: readLegs(fields), reservationId: fields.readBigInt64BE(0) }),
+  (fields) => ({ kind: "void", legs: [], reservationId: fields.readBigInt64BE(0) }),
+];
+
+function parseLedgerInstruction(bytes: Buffer): Instruction | undefined {
+  try {
+    const kind = bytes.readUInt8(LEDGER_PREFIX.length);
+    return PARSERS[kind]?.(bytes.subarray(LEDGER_PREFIX.length + 1));
+  } catch (error) {
+    if (error instanceof RangeError) {
+      return undefined;
+    }
+    throw error;
+  }
+}
+
+function parseTransfer(bytes: Buffer): Instruction | undefined {
+  const hasExpiry =
+    bytes.length >= EXPIRING_HEADER_BYTES && bytes.toString("latin1", 25, 33) === "TLEXPIRY";
+  if (!(bytes[0] === 1 ? bytes.length >= TRANSFER_HEADER_BYTES : bytes[0] === 2 && hasExpiry)) {
+    return undefined;
+  }
+  const leg = {
+    payer: readAccount(bytes, 1),
+    payee: readAccount(bytes, 9),
+    amount: bytes.readBigInt64BE(17),
+  };
+  return { kind: "transfer", legs: [leg] };
+}
+
+/** Returns what an instruction asks the ledger for. Only its outcome says whether that has happened. */
+export function parseInstruction(bytes: Buffer): Instruction | undefined {
+  const hasPrefix = bytes.subarray(0, LEDGER_PREFIX.length).equals(LEDGER_PREFIX);
+  return hasPrefix ? parseLedgerInstruction(bytes) : parseTransfer(bytes);
+}
+
+const joinPresent = (separator: string, ...parts: (string | undefined)[]) =>
+  parts.filter(Boolean).join(separator);
+
+const describeLeg = ({ amount, currency, payer, payee }: Leg) =>
+  joinPresent(" ", `${amount}`, currency, payer && `from ${payer}`, payee && `to ${payee}`);
+
+/** Like `parseInstruction`, as one line of text. */
+export function describeInstruction(bytes: Buffer): string {
+  const instruction = parseInstruction(bytes);
+  if (instruction === undefined) {
+    return "not a transfer";
+  }
+  const { kind, legs, account, currency, reservationId } = instruction;
+  if (account !== undefined) {
+    return joinPresent(" in ", `${kind}_account ${account}`, currency);
+  }
+  const subject = reservationId === undefined ? kind : `${kind} reservation ${reservationId}`;
+  return joinPresent(
+    ": ",
+    kind === "transfer" ? undefined : subject,
+    legs.map(describeLeg).join(" and "),
+  );
+}

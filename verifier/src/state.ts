@@ -1,0 +1,59 @@
+// State summaries and state proofs of docs/formats.md.
+
+import { check, computeSha256, type Decoder } from "./encoding.js";
+
+export const INNER_NODE = Buffer.of(1);
+export const NODE_TAGS = { pruned: 0, branch: 1, leaf: 2 };
+
+/** The offset of the stem in a page of rows. */
+export const STEM_OFFSET = 34;
+
+const ROW_PAGE_LEAF = Buffer.of(16);
+
+/** Each branch of the state's trie tests a later bit of a stem. The other trees are lower. */
+const MAX_DEPTH = 520;
+
+/** Returns the root of a tree in pre-order. `readLeaf` returns the hash of the leaf that it reads. */
+export function readTree(
+  decoder: Decoder,
+  readLeaf: () => Buffer,
+  onPruned = () => {},
+  depth = 0,
+): Buffer {
+  check(depth <= MAX_DEPTH, `a proof is deeper than ${MAX_DEPTH} levels`);
+  const tag = decoder.readByte();
+  if (tag === NODE_TAGS.pruned) {
+    onPruned();
+    return decoder.readHash();
+  }
+  if (tag === NODE_TAGS.branch) {
+    const readChild = () => readTree(decoder, readLeaf, onPruned, depth + 1);
+    return computeSha256(INNER_NODE, readChild(), readChild());
+  }
+  check(tag === NODE_TAGS.leaf, `a node of a proof has the unknown tag ${tag}`);
+  return readLeaf();
+}
+
+export function readStateProof(decoder: Decoder) {
+  /** In key order, with undefined for each omitted subtree. */
+  const pages: (Buffer | undefined)[] = [];
+  const readPage = () => {
+    const page = decoder.readBytes();
+    pages.push(page);
+    return computeSha256(ROW_PAGE_LEAF, page);
+  };
+  return { root: readTree(decoder, readPage, () => pages.push(undefined)), pages };
+}
+
+/** Returns the page with `stem`, or undefined if there is none. Throws if the proof shows neither. */
+export function findPage({ pages }: ReturnType<typeof readStateProof>, stem: Buffer) {
+  const compareStem = (page: Buffer) =>
+    page.subarray(STEM_OFFSET, STEM_OFFSET + stem.length).compare(stem);
+  const match = pages.find((page) => page !== undefined && compareStem(page) === 0);
+  const nextIndex = pages.findLastIndex((page) => page !== undefined && compareStem(page) < 0) + 1;
+  check(
+    match !== undefined || nextIndex === pages.length || pages[nextIndex] !== undefined,
+    `the state proof omits the page with the stem ${stem.toString("hex")}`,
+  );
+  return match;
+}
