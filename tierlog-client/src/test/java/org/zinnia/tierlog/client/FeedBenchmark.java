@@ -41,7 +41,7 @@ public final class FeedBenchmark {
     Crypto crypto = Crypto.createNative();
     Signer key = ClientKeys.openSigner(lab.resolve("replicas/" + member + "/keys/client.key"));
     try (ClientContext context =
-        new ClientContext(GenesisFile.read(lab.resolve("genesis.json"), crypto), crypto, 2)) {
+        new ClientContext(GenesisFile.read(lab.resolve("genesis.json")), crypto, 2)) {
       new FeedBenchmark(context, key, member).measureRange(Long.parseLong(arguments[2]));
     }
   }

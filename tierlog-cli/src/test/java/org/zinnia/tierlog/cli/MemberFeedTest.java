@@ -1,0 +1,112 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.PaymentFeed;
+import org.zinnia.tierlog.client.PaymentReader;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** Compares feeds with a scan of the log, on replicas with real sockets, keys and disks. */
+@Timeout(300)
+class MemberFeedTest {
+  private static final int MEMBER = 3;
+  private static final int TRANSFER_COUNT = 3000;
+  private static final int LARGE_ATTACHMENT_BYTES = 800_000;
+
+  @Test
+  void aBackfilledReplicaServesEveryRangeInPagesThatEndWithinABatch(@TempDir Path directory)
+      throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      TierlogClient payer =
+          context.newClient(0, cluster.readClientKey(0)).setStreams(0, 4).connect().join();
+      IntStream.range(0, TRANSFER_COUNT)
+          .mapToObj(number -> payer.submit(createTransfer(number, random)).receipt())
+          .toList()
+          .forEach(CompletableFuture::join);
+      List<ExecutedPayment> expected = scanLog(payer);
+      assertThat(expected)
+          .map(ExecutedPayment::outcome)
+          .contains(Outcome.SETTLED, Outcome.UNKNOWN_ACCOUNT, Outcome.INSUFFICIENT_FUNDS);
+      cluster.stopReplica(MEMBER);
+      FileTrees.deleteTree(cluster.getDataDirectory(MEMBER));
+      cluster.startReplica(MEMBER);
+      cluster.waitUntilActive(MEMBER);
+
+      Set<Integer> replicas = ConcurrentHashMap.newKeySet();
+      // Until the backfill has ended, another replica must give the same answers.
+      do {
+        replicas.clear();
+        try (TierlogClient client =
+            context
+                .newClient(MEMBER, cluster.readClientKey(MEMBER))
+                .setStreams(0, 0)
+                .setConnectionHook((replica, _) -> replicas.add(replica))
+                .connect()
+                .join()) {
+          checkRange(client, expected, 0, TRANSFER_COUNT);
+          for (int round = 0; round < 10; round++) {
+            int firstIndex = random.nextInt(TRANSFER_COUNT);
+            checkRange(client, expected, firstIndex, random.nextInt(firstIndex, TRANSFER_COUNT));
+          }
+        }
+      } while (!replicas.equals(Set.of(MEMBER)));
+    }
+  }
+
+  /** Eight consecutive large transfers exceed a page, so it ends within their block. */
+  private static Bytes createTransfer(int number, SplittableRandom random) {
+    boolean isLarge = number / 8 == 100;
+    AccountId payee = new AccountId(isLarge ? MEMBER : random.nextInt(6), random.nextInt(3));
+    Bytes attachment = Bytes.wrap(new byte[isLarge ? LARGE_ATTACHMENT_BYTES : random.nextInt(400)]);
+    return new Transfer(new AccountId(0, 0), payee, 1, attachment).toBytes();
+  }
+
+  private static List<ExecutedPayment> scanLog(TierlogClient client) {
+    List<LogEntry> entries = new ArrayList<>();
+    while (entries.size() < TRANSFER_COUNT) {
+      entries.addAll(client.readRange(entries.size(), TRANSFER_COUNT).join().entries());
+    }
+    return new PaymentReader(client, MEMBER).selectPayments(entries);
+  }
+
+  private static void checkRange(
+      TierlogClient client, List<ExecutedPayment> expected, long firstIndex, long endIndex) {
+    try (PaymentFeed feed = new PaymentFeed(client, MEMBER, firstIndex, endIndex)) {
+      for (long index = firstIndex; feed.hasNextPage(); ) {
+        long pageIndex = index;
+        PaymentFeed.Page page = feed.readNextPage();
+        assertThat(page.payments())
+            .isEqualTo(
+                expected.stream()
+                    .filter(
+                        payment ->
+                            payment.entry().index() >= pageIndex
+                                && payment.entry().index() < page.nextIndex())
+                    .toList());
+        index = page.nextIndex();
+      }
+    }
+  }
+}
