@@ -113,7 +113,7 @@ public final class LabLauncher {
       if (processes.findProcesses(addObservers(lab.getMembers())).isEmpty()) {
         ReplicaRuntime.deleteRuntimes(lab);
       }
-      List<String> jvmOptions = new ArrayList<>(sizing.createOptions());
+      List<String> jvmOptions = new ArrayList<>(selectReplicaSizing(sizing).createOptions());
       if (isPacked(members.size(), sizing)) {
         jvmOptions.add("-D" + PACKED_PROPERTY + "=true");
         // Without the optimising compiler, the training run only has to load the classes.
@@ -124,6 +124,14 @@ public final class LabLauncher {
     return isPacked(stoppedCount, sizing)
         ? startGradually(members, STARTING_REPLICAS_PER_CORE * sizing.coreCount())
         : processes.startReplicas(members);
+  }
+
+  /** In a large lab on several hosts, a share of two cores or more stands for a whole machine. */
+  private JvmSizing selectReplicaSizing(JvmSizing host) {
+    int coreCount = host.coreCount() / host.replicaCount();
+    return lab.hasSeveralHosts() && lab.getMemberCount() >= MIN_PACKED_MEMBERS && coreCount >= 2
+        ? new JvmSizing(coreCount, host.memoryBytes() / host.replicaCount(), 1)
+        : host;
   }
 
   /** Starts each replica once the one {@code windowSize} before it listens, or has exited. */
