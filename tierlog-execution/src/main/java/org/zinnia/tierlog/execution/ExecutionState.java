@@ -92,6 +92,10 @@ public final class ExecutionState {
     long endIndex = checkpoint.logSize();
     long firstIndex = logSize;
     byte[] codes = new byte[Math.toIntExact(endIndex - firstIndex)];
+    if (upgrades.stream().anyMatch(upgrade -> upgrade.firstHeight() == checkpoint.height())) {
+      // An equal upgrade may have ended at the previous block, which a restored state cannot know.
+      machine.overrideApplication(null);
+    }
     machine.overrideApplication(RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()));
     machine.beginBlock(checkpoint.timestampMs(), firstIndex);
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.ledger;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.ApplicationFactory;
@@ -45,7 +47,9 @@ public final class SettlementLedger implements StateMachine {
 
   public SettlementLedger(Genesis genesis, ApplicationLoader loader) {
     this.firstConfiguration = Configuration.createFirst(genesis);
-    this.loader = loader;
+    // A factory may keep its latest configuration, so machines at different heights share none.
+    Map<Hash, ApplicationFactory> factories = new HashMap<>();
+    this.loader = jarSha256 -> factories.computeIfAbsent(jarSha256, loader::loadFactory);
     this.machine =
         isLegacy(firstConfiguration)
             ? null

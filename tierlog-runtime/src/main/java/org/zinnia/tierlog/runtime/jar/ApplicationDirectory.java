@@ -27,7 +27,7 @@ public final class ApplicationDirectory implements ApplicationLoader {
   private record FileVersion(Path file, long byteCount, FileTime modificationTime) {}
 
   private final Path directory;
-  private final Map<Hash, ApplicationFactory> factories = new ConcurrentHashMap<>();
+  private final Map<Hash, ApplicationJar> loadedJars = new ConcurrentHashMap<>();
   private Map<FileVersion, Hash> hashes = Map.of();
 
   private ApplicationDirectory(Path directory) {
@@ -104,20 +104,19 @@ public final class ApplicationDirectory implements ApplicationLoader {
   /** No lock is held while the application's code runs, since that may never return. */
   @Override
   public ApplicationFactory loadFactory(Hash jarSha256) {
-    ApplicationFactory factory = factories.get(jarSha256);
-    if (factory == null) {
-      Path file = findJar(jarSha256);
-      try {
-        ApplicationJar jar = ApplicationJar.readFile(file);
-        Checks.checkArgument(
-            jar.getHash().equals(jarSha256), "application jar %s changed while it was read", file);
-        factory = jar.loadFactory();
-      } catch (IOException e) {
-        throw new IllegalArgumentException("application jar " + file + " is unreadable: " + e, e);
-      }
-      factories.put(jarSha256, factory);
+    return loadedJars.computeIfAbsent(jarSha256, this::readJar).loadFactory();
+  }
+
+  private ApplicationJar readJar(Hash jarSha256) {
+    Path file = findJar(jarSha256);
+    try {
+      ApplicationJar jar = ApplicationJar.readFile(file);
+      Checks.checkArgument(
+          jar.getHash().equals(jarSha256), "application jar %s changed while it was read", file);
+      return jar;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("application jar " + file + " is unreadable: " + e, e);
     }
-    return factory;
   }
 
   /** Copies {@code jar} here, unless it is installed under any name. */

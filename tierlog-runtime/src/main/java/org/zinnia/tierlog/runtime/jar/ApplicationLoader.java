@@ -12,6 +12,10 @@ public interface ApplicationLoader {
         throw new IllegalArgumentException("no application jar has SHA-256 " + jarSha256.toHex());
       };
 
-  /** Throws {@link IllegalArgumentException} if the jar is missing or does not load. */
+  /**
+   * Returns a factory that shares no field, not even a static one, with any earlier result.
+   *
+   * @throws IllegalArgumentException if the jar is missing or does not load
+   */
   ApplicationFactory loadFactory(Hash jarSha256);
 }
