@@ -22,7 +22,6 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
-import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 
@@ -198,16 +197,13 @@ final class LogReader {
   }
 
   private <T> CompletableFuture<Proven<T>> readLedger(
-      Function<Attempt, CompletableFuture<Proven<T>>> query) {
+      Function<Attempt, CompletableFuture<Proven<Optional<T>>>> query) {
     checkLedger(cluster.getConfiguration().application().jarSha256() == null);
     return startRead(executionWaitMs, query)
         .thenApply(
             proven -> {
-              ApplicationHistory history = ApplicationHistory.create(cluster.getEpochs());
-              checkLedger(
-                  history.isLedgerIndex(proven.logSize() - 1)
-                      && history.isLedgerIndex(proven.logSize()));
-              return proven;
+              checkLedger(proven.value().isPresent());
+              return proven.mapValue(Optional::orElseThrow);
             });
   }
 

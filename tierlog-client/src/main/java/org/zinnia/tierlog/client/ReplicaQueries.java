@@ -345,7 +345,9 @@ final class ReplicaQueries {
             .toArray(CompletableFuture[]::new));
   }
 
-  CompletableFuture<Proven<AccountsProof.Result>> getAccounts(Attempt attempt, AccountRange range) {
+  /** The result is empty if the state is that of an application jar. */
+  CompletableFuture<Proven<Optional<AccountsProof.Result>>> getAccounts(
+      Attempt attempt, AccountRange range) {
     long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
     GetBalanceRequest request =
         GetBalanceRequest.newBuilder()
@@ -369,8 +371,13 @@ final class ReplicaQueries {
               joiningHeight);
           // An earlier state with the same log size may be that of a jar.
           checkStateHeight(summary, changeHeight);
-          return WireBytes.decodeField(proof, AccountsProof::decode)
-              .verifyAccounts(range, summary.applicationDigest());
+          if (!ApplicationHistory.create(cluster.getEpochs())
+              .isLedgerState(summary.block().height())) {
+            return Optional.empty();
+          }
+          return Optional.of(
+              WireBytes.decodeField(proof, AccountsProof::decode)
+                  .verifyAccounts(range, summary.applicationDigest()));
         });
   }
 

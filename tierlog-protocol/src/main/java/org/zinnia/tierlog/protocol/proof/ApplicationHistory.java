@@ -131,6 +131,21 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
         .orElse(0);
   }
 
+  /**
+   * Returns whether the certified state at {@code height} is that of the built-in ledger. No such
+   * state is inside a {@link RetroactiveUpgrade}.
+   */
+  public boolean isLedgerState(long height) {
+    ApplicationSpec recorded = genesis.application();
+    for (OrderCertificate boundary : boundaries) {
+      ApplicationSpec next = findApplication(boundary.checkpoint());
+      if (next != null && boundary.checkpoint().height() <= height) {
+        recorded = next;
+      }
+    }
+    return recorded == null || recorded.jarSha256() == null;
+  }
+
   private static @Nullable ApplicationSpec findApplication(Checkpoint checkpoint) {
     GovernanceRecord record = checkpoint.getGovernanceRecord();
     return record == null ? null : record.proposal().application();
