@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.Set;
 import org.zinnia.tierlog.client.key.Pkcs11Module.Call;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -22,20 +23,25 @@ final class Pkcs11Session implements AutoCloseable {
   private static final long CKA_EC_POINT = 0x181;
   private static final long CKF_SERIAL_SESSION = 4;
   private static final long CKM_EDDSA = 0x1057;
-  private static final long CKR_PIN_INCORRECT = 0xA0;
   private static final long CKR_USER_ALREADY_LOGGED_IN = 0x100;
   private static final int MAX_SLOTS = 1024;
   private static final int TOKEN_INFO_BYTES = 208;
   private static final int TOKEN_LABEL_BYTES = 32;
   private static final int MAX_VALUE_BYTES = 256;
 
+  /** {@code CKR_PIN_INCORRECT}, {@code CKR_PIN_INVALID} and {@code CKR_PIN_LEN_RANGE}. */
+  private static final Set<Long> PIN_REJECTIONS = Set.of(0xA0L, 0xA1L, 0xA2L);
+
   private final Pkcs11Module module;
   private final String tokenLabel;
   private final long handle;
+  private final long resetCount;
 
   Pkcs11Session(Pkcs11Module module, String tokenLabel) throws IOException {
     this.module = module;
     this.tokenLabel = tokenLabel;
+    this.resetCount = module.getResetCount();
+    module.initialize();
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment result = arena.allocate(JAVA_LONG);
       module.runCall(
@@ -44,16 +50,21 @@ final class Pkcs11Session implements AutoCloseable {
     }
   }
 
+  /** Returns false once a reset of the module has ended the session. It must not be used then. */
+  boolean isOpen() {
+    return resetCount == module.getResetCount();
+  }
+
   /** Returns false if the token has rejected {@code pin}. */
   boolean logIn(String pin) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment text = arena.allocateFrom(JAVA_BYTE, pin.getBytes(UTF_8));
       long result =
           module.tryCall(Call.LOGIN, handle, /* CKU_USER */ 1, text.address(), text.byteSize());
-      if (result != CKR_USER_ALREADY_LOGGED_IN && result != CKR_PIN_INCORRECT) {
+      if (result != CKR_USER_ALREADY_LOGGED_IN && !PIN_REJECTIONS.contains(result)) {
         Pkcs11Module.checkResult(Call.LOGIN.name(), result);
       }
-      return result != CKR_PIN_INCORRECT;
+      return !PIN_REJECTIONS.contains(result);
     }
   }
 

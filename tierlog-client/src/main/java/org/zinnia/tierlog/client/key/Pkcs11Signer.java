@@ -34,17 +34,36 @@ public final class Pkcs11Signer implements Signer {
 
   private record Login(Pkcs11Session session, long privateKey, Bytes publicKey) {}
 
-  private Pkcs11Signer(Pkcs11Uri uri) throws IOException {
-    this.uri = uri;
-    this.module = new Pkcs11Module(uri.modulePath());
-    Login first = logIn(null);
-    this.publicKey = first.publicKey();
-    this.login = first;
+  private static final class RejectedPinException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RejectedPinException(Pkcs11Uri uri) {
+      super("token \"%s\" has rejected the PIN in %s".formatted(uri.tokenLabel(), uri.pinFile()));
+    }
   }
 
-  /** Opens {@code pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE}. */
+  private Pkcs11Signer(Pkcs11Uri uri) throws IOException {
+    this.uri = uri;
+    this.module = Pkcs11Module.load(uri.modulePath());
+    synchronized (module) {
+      Login first = logIn(null);
+      this.publicKey = first.publicKey();
+      this.login = first;
+    }
+  }
+
+  /**
+   * Opens {@code pkcs11:token=LABEL;object=LABEL?module-path=LIBRARY&pin-source=FILE}.
+   *
+   * @throws IllegalArgumentException if the token rejects the PIN. Do not retry then, since the
+   *     token may lock
+   */
   public static Pkcs11Signer open(String uri) throws IOException {
-    return new Pkcs11Signer(Pkcs11Uri.parse(uri));
+    try {
+      return new Pkcs11Signer(Pkcs11Uri.parse(uri));
+    } catch (RejectedPinException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
   }
 
   @Override
@@ -59,15 +78,8 @@ public final class Pkcs11Signer implements Signer {
   public synchronized Bytes sign(Bytes message) {
     for (Duration delay = Duration.ZERO; ; delay = RETRY_DELAY) {
       try {
-        if (login == null) {
-          login = logIn(publicKey);
-        }
-        return login.session().signMessage(login.privateKey(), message);
+        return signOnce(message, /* isRetry= */ !delay.isZero());
       } catch (IOException e) {
-        if (login != null) {
-          login.session().close();
-          login = null;
-        }
         LOGGER.log(System.Logger.Level.WARNING, "cannot sign with the client key, retrying: " + e);
         try {
           Thread.sleep(delay);
@@ -79,14 +91,37 @@ public final class Pkcs11Signer implements Signer {
     }
   }
 
+  private Bytes signOnce(Bytes message, boolean isRetry) throws IOException {
+    synchronized (module) {
+      if (login != null && !login.session().isOpen()) {
+        login = null;
+      }
+      try {
+        if (login == null) {
+          login = logIn(publicKey);
+        }
+        return login.session().signMessage(login.privateKey(), message);
+      } catch (IOException e) {
+        if (login != null) {
+          login.session().close();
+          login = null;
+        }
+        if (isRetry && !(e instanceof RejectedPinException)) {
+          // A library may search for tokens only when it is initialized.
+          module.reset();
+        }
+        throw e;
+      }
+    }
+  }
+
   private Login logIn(@Nullable Bytes expectedKey) throws IOException {
     String pin = SmallFiles.readText(uri.pinFile(), "PIN file", MAX_PIN_BYTES).strip();
     Pkcs11Session session = new Pkcs11Session(module, uri.tokenLabel());
     try {
       if (pin.equals(rejectedPin) || !session.logIn(pin)) {
         rejectedPin = pin;
-        throw new IOException(
-            "token \"%s\" has rejected the PIN in %s".formatted(uri.tokenLabel(), uri.pinFile()));
+        throw new RejectedPinException(uri);
       }
       long privateKey = session.findObject(Pkcs11Session.CKO_PRIVATE_KEY, uri.objectLabel());
       Bytes key = expectedKey == null ? readPublicKey(session) : expectedKey;

@@ -54,16 +54,34 @@ class Pkcs11SignerTest {
     assertThat(ClientKeys.readDecryptionSecrets(directory.resolve("client.key"))).isEmpty();
 
     Files.writeString(directory.resolve("pin"), "000000");
-    Pkcs11Module module = new Pkcs11Module(Path.of(MODULE));
+    Pkcs11Module module = Pkcs11Module.load(Path.of(MODULE));
     IntStream.range(0, MAX_HANDLE)
         .forEach(handle -> module.tryCall(Pkcs11Module.Call.CLOSE_SESSION, handle));
     CompletableFuture<Bytes> delayed = CompletableFuture.supplyAsync(() -> signer.sign(MESSAGE));
     assertThatThrownBy(() -> delayed.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     assertThatThrownBy(() -> Pkcs11Signer.open(createUri()))
+        .as("bug 651: only invalid input has the exit code after which systemd does not restart")
+        .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("has rejected the PIN");
 
     Files.writeString(directory.resolve("pin"), "482913");
     assertThat(delayed.get(1, TimeUnit.MINUTES)).isEqualTo(signature);
+  }
+
+  /** Bug 652. */
+  @Test
+  void everySignerFindsATokenThatHasReturned() throws Exception {
+    Signer signer = Pkcs11Signer.open(createUri());
+    Signer idleSigner = Pkcs11Signer.open(createUri());
+    Bytes signature = signer.sign(MESSAGE);
+
+    Path removed = Files.move(directory.resolve("tokens"), directory.resolve("removed"));
+    CompletableFuture<Bytes> delayed = CompletableFuture.supplyAsync(() -> signer.sign(MESSAGE));
+    assertThatThrownBy(() -> delayed.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    Files.move(removed, directory.resolve("tokens"));
+
+    assertThat(delayed.get(20, TimeUnit.SECONDS)).isEqualTo(signature);
+    assertThat(idleSigner.sign(MESSAGE)).isEqualTo(signature);
   }
 
   @ParameterizedTest
