@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -21,6 +22,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -31,7 +33,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <p>A pull of recent batches or blocks holds up a vote, so it has a queue and a budget of its own.
  * Old history and snapshots take at most one read thread at a time, and only the part of the upload
- * that live traffic leaves.
+ * that live traffic leaves. Observers are not among the f faulty members, and may outnumber the
+ * voters, so all their requests share a third queue and budget.
  */
 public final class HistoryServer {
   /** A requester that is at most this far behind is voting, or about to. */
@@ -54,6 +57,7 @@ public final class HistoryServer {
   private final SnapshotSource snapshots;
   private final ReadQueue recentReads;
   private final ReadQueue bulkReads;
+  private final ReadQueue observerReads;
   private final LogRateMeter logRate;
   private final StepClock clock;
 
@@ -91,14 +95,17 @@ public final class HistoryServer {
             options.totalBytesPerSecond(),
             MAX_RUNNING_RECENT_READS,
             timeoutMs);
-    this.bulkReads =
-        new ReadQueue(
-            clock,
-            listener::submitBackgroundRead,
-            options.peerBytesPerSecond(),
-            options.totalBytesPerSecond(),
-            1,
-            timeoutMs);
+    Supplier<ReadQueue> backgroundQueues =
+        () ->
+            new ReadQueue(
+                clock,
+                listener::submitBackgroundRead,
+                options.peerBytesPerSecond(),
+                options.totalBytesPerSecond(),
+                1,
+                timeoutMs);
+    this.bulkReads = backgroundQueues.get();
+    this.observerReads = backgroundQueues.get();
   }
 
   /**
@@ -114,7 +121,7 @@ public final class HistoryServer {
         epoch < boundaries.size()
             ? boundaries.get((int) epoch).checkpoint().height()
             : store.getCommittedHeight();
-    ReadQueue queue = getQueue(request.blockHeight());
+    ReadQueue queue = getQueue(peer, request.blockHeight());
     int answerBytes =
         queue.equals(bulkReads) && needsLongAnswers(peer)
             ? Fetcher.LONG_ANSWER_BYTES
@@ -137,7 +144,7 @@ public final class HistoryServer {
 
   /** Sends committed blocks above the requester's, ending with one that has a certificate. */
   public void serveCommittedBlocks(int peer, BlockRequest request) {
-    getQueue(request.blockHeight()).addRead(peer, () -> reader.sendBlocks(peer, request));
+    getQueue(peer, request.blockHeight()).addRead(peer, () -> reader.sendBlocks(peer, request));
   }
 
   /**
@@ -145,7 +152,7 @@ public final class HistoryServer {
    * unvalidated, so a lying leader chooses their sizes.
    */
   public void serveHeldBlocks(int peer, EngineId engine, List<Proposal> blocks) {
-    recentReads.addRead(peer, () -> reader.sendHeldBlocks(peer, engine, blocks));
+    selectQueue(peer, recentReads).addRead(peer, () -> reader.sendHeldBlocks(peer, engine, blocks));
   }
 
   /** Sends the certificate that ended {@code epoch} to a peer that is still in it. */
@@ -153,12 +160,13 @@ public final class HistoryServer {
     QuorumCertificate certificate = store.getBoundaries().get((int) epoch).certificate();
     BlockResponse response =
         new BlockResponse(new EngineId(epoch, EngineId.TOP_LAYER), List.of(), certificate);
-    recentReads.addRead(
-        peer,
-        () -> {
-          network.send(peer, response);
-          return 0;
-        });
+    selectQueue(peer, recentReads)
+        .addRead(
+            peer,
+            () -> {
+              network.send(peer, response);
+              return 0;
+            });
   }
 
   /**
@@ -180,7 +188,7 @@ public final class HistoryServer {
       case BlockRequest request when engine.epoch() < lastEpoch ->
           serveCommittedBlocks(peer, request);
       case BlockRequest request ->
-          getQueue(request.blockHeight())
+          getQueue(peer, request.blockHeight())
               .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
       case PeerMessage.Agreement(EngineMessage.RecoveryQuery _),
           PeerMessage.Agreement(EngineMessage.RollCall _)
@@ -188,7 +196,8 @@ public final class HistoryServer {
         if (engine.epoch() < lastEpoch) {
           serveBoundary(peer, engine.epoch());
         } else {
-          recentReads.addRead(peer, () -> prefixReader.sendLastCommit(peer, engine));
+          selectQueue(peer, recentReads)
+              .addRead(peer, () -> prefixReader.sendLastCommit(peer, engine));
         }
       }
       default -> {}
@@ -197,26 +206,27 @@ public final class HistoryServer {
 
   /** Answers a request of snapshot transfer or of backfill. */
   public void serveRequest(int peer, SyncMessage.Request request) {
-    bulkReads.addRead(
-        peer,
-        switch (request) {
-          case SyncMessage.SnapshotRequest offer -> snapshots.prepareOffer(peer, offer);
-          case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
-          case SyncMessage.BlocksRequest(long height) ->
-              () -> reader.sendBackfillBlocks(peer, height);
-          case SyncMessage.FollowRequest _ ->
-              throw new IllegalArgumentException("a FollowRequest is for the FeedServer");
-          case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
-          case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
-          case SyncMessage.ListedBatchRequest batch ->
-              () -> sweepReader.sendListedBatch(peer, batch);
-          case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
-          case SyncMessage.BaseRequest base -> () -> reader.sendBase(peer, base);
-          case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
-          case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
-          case SyncMessage.BatchesRequest batches ->
-              () -> reader.sendBackfillBatches(peer, batches);
-        });
+    selectQueue(peer, bulkReads)
+        .addRead(
+            peer,
+            switch (request) {
+              case SyncMessage.SnapshotRequest offer -> snapshots.prepareOffer(peer, offer);
+              case SyncMessage.StateRequest range -> snapshots.prepareRange(peer, range);
+              case SyncMessage.BlocksRequest(long height) ->
+                  () -> reader.sendBackfillBlocks(peer, height);
+              case SyncMessage.FollowRequest _ ->
+                  throw new IllegalArgumentException("a FollowRequest is for the FeedServer");
+              case SyncMessage.RunsRequest runs -> () -> sweepReader.sendRuns(peer, runs);
+              case SyncMessage.RunBatchRequest batch -> () -> sweepReader.sendBatch(peer, batch);
+              case SyncMessage.ListedBatchRequest batch ->
+                  () -> sweepReader.sendListedBatch(peer, batch);
+              case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
+              case SyncMessage.BaseRequest base -> () -> reader.sendBase(peer, base);
+              case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
+              case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);
+              case SyncMessage.BatchesRequest batches ->
+                  () -> reader.sendBackfillBatches(peer, batches);
+            });
   }
 
   public void onCommitted(CommittedBlock block) {
@@ -226,10 +236,17 @@ public final class HistoryServer {
   public void poll() {
     recentReads.poll();
     bulkReads.poll();
+    observerReads.poll();
     snapshots.poll();
   }
 
-  private ReadQueue getQueue(long requesterHeight) {
-    return store.getCommittedHeight() - requesterHeight <= RECENT_BLOCKS ? recentReads : bulkReads;
+  private ReadQueue getQueue(int peer, long requesterHeight) {
+    return selectQueue(
+        peer,
+        store.getCommittedHeight() - requesterHeight <= RECENT_BLOCKS ? recentReads : bulkReads);
+  }
+
+  private ReadQueue selectQueue(int peer, ReadQueue memberQueue) {
+    return NodeIds.isObserver(peer) ? observerReads : memberQueue;
   }
 }
