@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Passphrase;
+import org.zinnia.tierlog.server.config.VoteKeyIdentity;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -50,6 +51,14 @@ final class EncryptKeysCommand implements Callable<Integer> {
     }
     Passphrase oldPassphrase =
         oldPassphraseFile == null ? null : Passphrase.read(oldPassphraseFile);
+    Result result = encryptFiles(keyDirectory, passphrase, oldPassphrase);
+    output.printResult(result, () -> "encrypted " + String.join(", ", result.encryptedFiles()));
+    return ExitCodes.SUCCESS;
+  }
+
+  static Result encryptFiles(
+      Path keyDirectory, Passphrase passphrase, @Nullable Passphrase oldPassphrase)
+      throws IOException {
     // No file changes unless all can be read.
     Map<Path, String> contents = new TreeMap<>();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(keyDirectory, "*.key")) {
@@ -61,13 +70,18 @@ final class EncryptKeysCommand implements Callable<Integer> {
     }
     Checks.checkArgument(
         !contents.isEmpty(), "directory %s has no *.key file with a secret", keyDirectory);
+    Path voteKey = KeyFile.Kind.VOTE.resolveFile(keyDirectory);
+    byte[] voteKeyIdentity =
+        contents.containsKey(voteKey) ? VoteKeyIdentity.readIdentity(voteKey) : null;
     for (Map.Entry<Path, String> content : contents.entrySet()) {
       UserPrincipal owner = Files.getOwner(content.getKey());
       SmallFiles.replaceFile(content.getKey(), content.getValue().getBytes(StandardCharsets.UTF_8));
       Files.setOwner(content.getKey(), owner);
     }
-    Result result = new Result(contents.keySet().stream().map(Path::toString).toList());
-    output.printResult(result, () -> "encrypted " + String.join(", ", result.encryptedFiles()));
-    return ExitCodes.SUCCESS;
+    if (voteKeyIdentity != null) {
+      // Until the first start, the mark that format has written is valid only with that identity.
+      VoteKeyIdentity.inheritIdentity(voteKey, voteKeyIdentity);
+    }
+    return new Result(contents.keySet().stream().map(Path::toString).toList());
   }
 }

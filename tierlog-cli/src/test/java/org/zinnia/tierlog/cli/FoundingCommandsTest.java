@@ -6,6 +6,7 @@ import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -27,9 +28,11 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.Passphrase;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.StoreOptions;
 import tools.jackson.databind.JsonNode;
@@ -221,6 +224,33 @@ class FoundingCommandsTest {
         earlier.resolve("vote.key"),
         Files.createDirectory(directory.resolve("a")).resolve("vote.key"));
 
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
+  }
+
+  /** Bug 670. */
+  @Test
+  void aFormattedDirectoryStaysTrustedIfItsKeysAreEncryptedButNotIfTheyAreThenCopied()
+      throws IOException {
+    String clusterId =
+        runGenesis("genesis.json", "x", NAMES).parseJson().get("cluster_id").asString();
+    runCommand("format --config %s --cluster-id %s", writeConfig(0, "a"), clusterId)
+        .assertSuccess();
+    Passphrase passphrase =
+        Passphrase.read(
+            Files.writeString(
+                Files.createTempFile(directory, "passphrase", ""), "twelve characters"));
+
+    EncryptKeysCommand.encryptFiles(directory.resolve("a"), passphrase, null);
+    EncryptKeysCommand.encryptFiles(directory.resolve("a"), passphrase, passphrase);
+
+    Path voteKey = directory.resolve("a/vote.key");
+    Path original = Files.move(voteKey, directory.resolve("original"));
+    Files.copy(original, voteKey);
+    ReplicaConfig config =
+        new ReplicaConfig(0, directory, directory.resolve("a"), directory.resolve("data"));
+    assertThat(new MarkFile(config, Hash.parseHex(clusterId)).readMark())
+        .isEqualTo(MarkStorage.Mark.INVALID);
+    Files.move(original, voteKey, StandardCopyOption.REPLACE_EXISTING);
     assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
   }
 

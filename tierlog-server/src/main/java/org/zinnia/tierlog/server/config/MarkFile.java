@@ -150,17 +150,19 @@ public final class MarkFile implements MarkStorage {
    */
   void bindToKeys(Path keyDirectory) throws IOException {
     SmallFiles.replaceFile(
-        resolveBinding(), encodeIdentity(KeyFile.Kind.VOTE.resolveFile(keyDirectory)));
+        resolveBinding(),
+        VoteKeyIdentity.readIdentity(KeyFile.Kind.VOTE.resolveFile(keyDirectory)));
   }
 
   private boolean isBoundToOtherKeys(Path keyDirectory) throws IOException {
     Path voteKey = KeyFile.Kind.VOTE.resolveFile(keyDirectory);
     return !Files.notExists(resolveBinding())
         && (Files.notExists(voteKey)
-            || !Arrays.equals(Files.readAllBytes(resolveBinding()), encodeIdentity(voteKey)));
+            || !Arrays.equals(
+                Files.readAllBytes(resolveBinding()), VoteKeyIdentity.readIdentity(voteKey)));
   }
 
-  private static byte[] encodeIdentity(Path file) throws IOException {
+  static byte[] encodeIdentity(Path file) throws IOException {
     Identity identity = Identity.read(file);
     return ByteBuffer.allocate(2 * Long.BYTES)
         .putLong(identity.inode())
