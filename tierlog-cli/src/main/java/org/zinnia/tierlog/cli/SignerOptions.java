@@ -27,8 +27,10 @@ final class SignerOptions extends MemberOptions {
       throws IOException {
     epoch.getConfiguration().checkActive(member);
     Bytes publicKey = keySelector.apply(epoch.getMember(member));
+    Member primarySite = epoch.getConfiguration().memberships().get(member).member();
     KeyFile.Kind kind =
         publicKey.equals(epoch.getMember(member).voteKey())
+                || publicKey.equals(primarySite.voteKey())
             ? KeyFile.Kind.VOTE
             : KeyFile.Kind.GOVERNANCE;
     Path file = cluster.resolveKeyFile(keyFile, member, kind);

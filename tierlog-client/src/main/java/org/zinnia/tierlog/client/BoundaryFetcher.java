@@ -29,6 +29,7 @@ import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -111,6 +112,14 @@ public final class BoundaryFetcher {
       int memberCount = configuration.listVoters().size();
       long missingCount = Quorums.getQuorum(memberCount) - answerCount;
       addresses.removeAll(asked);
+      if (addresses.isEmpty()) {
+        // A standby's answer does not count, but may show that it has become the voting site.
+        configuration.listNodes().stream()
+            .filter(id -> NodeIds.isStandby(id) && !ignoredMembers.contains(NodeIds.getOwner(id)))
+            .map(id -> configuration.getMember(id).clientAddress())
+            .filter(address -> !asked.contains(address))
+            .forEach(addresses::add);
+      }
       if (missingCount <= 0 || addresses.isEmpty()) {
         return needsQuorum
             ? missingCount <= 0
@@ -136,13 +145,20 @@ public final class BoundaryFetcher {
     }
   }
 
-  /** Asks the peers that {@link #drawPeers} returns, all at once. */
+  /**
+   * Asks the peers that {@link #drawPeers} returns, all at once. It asks their standbys too, since
+   * the sites that voted in the latest known epoch may all be gone.
+   */
   public static void fetchFromPeers(EpochChain epochs, int self) {
     Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int peer : drawPeers(configuration, self, ThreadLocalRandom.current())) {
-        threads.execute(
-            () -> fetchBoundaries(epochs, configuration.getMember(peer).clientAddress()));
+        for (int node : List.of(peer, NodeIds.getStandbyId(peer))) {
+          if (configuration.hasNode(node)) {
+            threads.execute(
+                () -> fetchBoundaries(epochs, configuration.getMember(node).clientAddress()));
+          }
+        }
       }
     }
   }

@@ -26,7 +26,13 @@ public final class FreshEpochFetcher {
   private static final System.Logger LOGGER = System.getLogger(FreshEpochFetcher.class.getName());
 
   /** Replicas that have just started answer before they vote. */
-  private static final long TIMEOUT_MS = 10_000;
+  private static final long MIN_TIMEOUT_MS = 10_000;
+
+  /** A call that fails after this long was not refused: its replica has waited for a commit. */
+  private static final long MIN_COMMIT_WAIT_MS = 5_000;
+
+  /** Such calls are repeated for long enough to replace several leaders. */
+  private static final long COMMIT_WAIT_IN_BLOCK_TIMEOUTS = 4;
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int MAX_CONCURRENT_CALLS = 16;
@@ -41,10 +47,13 @@ public final class FreshEpochFetcher {
       return false;
     }
     Nonce nonce = Nonce.draw(new SecureRandom());
-    long deadlineMs = ClusterAccess.getNowMs() + TIMEOUT_MS;
+    long blockTimeoutMs = epochs.getLatestEpoch().getParameters().blockTimeoutMs();
+    long startMs = ClusterAccess.getNowMs();
+    long deadlineMs = startMs + Math.max(MIN_TIMEOUT_MS, blockTimeoutMs);
     for (int callCount = 2;
         ClusterAccess.getNowMs() < deadlineMs;
         callCount = MAX_CONCURRENT_CALLS) {
+      long callStartMs = ClusterAccess.getNowMs();
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
         threads.invokeAny(
             BoundaryFetcher.shuffleAddresses(epochs.getLatestEpoch().getConfiguration(), Set.of())
@@ -55,6 +64,10 @@ public final class FreshEpochFetcher {
         return true;
       } catch (ExecutionException e) {
         LOGGER.log(System.Logger.Level.DEBUG, "no proof of freshness: " + e.getCause());
+        if (ClusterAccess.getNowMs() - callStartMs >= MIN_COMMIT_WAIT_MS) {
+          deadlineMs =
+              Math.max(deadlineMs, startMs + COMMIT_WAIT_IN_BLOCK_TIMEOUTS * blockTimeoutMs);
+        }
         LockSupport.parkNanos(RETRY_DELAY.toNanos());
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();

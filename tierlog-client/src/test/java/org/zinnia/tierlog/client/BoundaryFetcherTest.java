@@ -1,9 +1,14 @@
 package org.zinnia.tierlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -13,5 +18,47 @@ class BoundaryFetcherTest {
     EpochChain epochs = new EpochChain(new SigningCluster(4, 1).getEpoch());
 
     assertThat(BoundaryFetcher.fetchBoundaries(epochs, new Address("bank_1.invalid", 1))).isFalse();
+  }
+
+  /** Bug 672. */
+  @Test
+  void findsPeersThatHaveAllMovedToTheirSecondarySites() throws Exception {
+    try (FakeCluster cluster = FakeCluster.createWithLongTimeouts()) {
+      for (int member = 1; member < FakeCluster.MEMBER_COUNT; member++) {
+        cluster.addSecondarySite(member);
+      }
+      EpochChain epochs =
+          new EpochChain(Epoch.createFirst(cluster.getGenesis(), FakeCluster.CRYPTO));
+      assertThat(BoundaryFetcher.fetchLatest(epochs)).isTrue();
+      for (int member = 1; member < FakeCluster.MEMBER_COUNT; member++) {
+        cluster.switchSite(member);
+        cluster.stopReplica(member);
+      }
+
+      assertThat(BoundaryFetcher.fetchLatest(epochs.copy())).isTrue();
+      BoundaryFetcher.fetchFromPeers(epochs, 0);
+
+      assertThat(epochs.getLatestEpoch().getNumber())
+          .isEqualTo(cluster.getLog().getBoundaries().size());
+    }
+  }
+
+  /** Bug 671. */
+  @Test
+  void waitsForANonceForABlockTimeout() throws Exception {
+    try (FakeCluster cluster = FakeCluster.createWithLongTimeouts()) {
+      EpochChain epochs =
+          new EpochChain(Epoch.createFirst(cluster.getGenesis(), FakeCluster.CRYPTO));
+      cluster.stopLog();
+      CompletableFuture<Boolean> isCurrent =
+          CompletableFuture.supplyAsync(
+              () -> FreshEpochFetcher.fetchCurrent(epochs), Thread::startVirtualThread);
+      assertThatThrownBy(() -> isCurrent.get(13, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+
+      cluster.getLog().isStopped = false;
+
+      assertThat(isCurrent.get()).isTrue();
+    }
   }
 }

@@ -25,13 +25,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -41,8 +42,13 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecordBatch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.BlstScheme;
@@ -69,8 +75,7 @@ public final class FakeCluster implements AutoCloseable {
       KeyPair tls,
       X509Certificate certificate) {}
 
-  private static final List<Keys> KEYS =
-      IntStream.range(0, MEMBER_COUNT).mapToObj(FakeCluster::createKeys).toList();
+  private static final Map<Integer, Keys> KEYS = new ConcurrentHashMap<>();
 
   private final List<Server> servers = new ArrayList<>();
   private final List<FakeReplica> replicas = new ArrayList<>();
@@ -145,8 +150,8 @@ public final class FakeCluster implements AutoCloseable {
     return Hash.compute(Bytes.encodeUtf8(text));
   }
 
-  static Keys getKeys(int member) {
-    return KEYS.get(member);
+  static Keys getKeys(int siteId) {
+    return KEYS.computeIfAbsent(siteId, FakeCluster::createKeys);
   }
 
   FakeLog getLog() {
@@ -205,6 +210,36 @@ public final class FakeCluster implements AutoCloseable {
             current.parameters(),
             null,
             application));
+  }
+
+  /** Registers a secondary site of {@code member}, which the server of replica 0 stands in for. */
+  public void addSecondarySite(int member) throws GeneralSecurityException {
+    Configuration current = log.getLatest().epoch.getConfiguration();
+    int id = NodeIds.getStandbyId(member);
+    Member site = createMember(id, servers.getFirst().getPort());
+    commitProposal(
+        new GovernanceProposal(
+            current.number() + 1,
+            1_000_000,
+            List.of(),
+            List.of(),
+            current.committeeCount(),
+            current.parameters(),
+            null,
+            null,
+            List.of(new ObserverChange(id, site))));
+  }
+
+  public void switchSite(int member) {
+    log.endEpoch(
+        new MemberRecordBatch(
+            List.of(
+                new MemberRecord(
+                    member,
+                    0,
+                    new SiteSwitch(new Nonce(1, 2)),
+                    0,
+                    getKeys(member).client().sign(Bytes.EMPTY)))));
   }
 
   public void activateNextVersion() {
@@ -341,14 +376,14 @@ public final class FakeCluster implements AutoCloseable {
     return new Member(
         "bank-" + id,
         id % 2 == 0 ? "east" : "west",
-        address,
+        NodeIds.isObserver(id) ? new Address(address.host(), id) : address,
         address,
         keys.vote().getPublicKey(),
         keys.possessionProof(),
         keys.reply().getPublicKey(),
         Bytes.wrap(keys.certificate().getEncoded()),
         List.of(keys.client().getPublicKey()),
-        1,
+        NodeIds.isObserver(id) ? 0 : 1,
         0);
   }
 

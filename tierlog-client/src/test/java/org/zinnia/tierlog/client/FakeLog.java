@@ -233,7 +233,10 @@ public final class FakeLog {
     Map<Integer, Bytes> signatures = new HashMap<>();
     for (int member = 0; member < signerCount; member++) {
       signatures.put(
-          member, FakeCluster.getKeys(member).vote().sign(validators.createMessage(vote)));
+          member,
+          FakeCluster.getKeys(epoch.getConfiguration().getNodeId(member))
+              .vote()
+              .sign(validators.createMessage(vote)));
     }
     return new OrderCertificate(
         checkpoint, headerDigest, new QuorumCertificate(vote, validators.aggregate(signatures)));
