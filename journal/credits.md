@@ -71,6 +71,6 @@ The host withheld 123 CPU seconds during the runs of the links and disks with se
 ## Open
 
 - [Bug 530](bug-530-overload-margins.md): three simulated overloads narrowly miss their targets.
-- A leader that serves only demands is not replaced. Sound evidence needs a validator that forwards a whole stream and measures its rate.
+- A leader that served only demands was not replaced, until [bug 643](bug-643-leader-serves-only-demands.md) was fixed.
 - A saturated leader's round is close to the view timer, so a sudden loss of a third of its upload still deposes it.
 - A lane that throttles a backlog on all lanes is not balanced by age: a busy member's stream on the slowest lane drains last.

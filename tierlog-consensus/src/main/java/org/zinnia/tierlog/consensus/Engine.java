@@ -496,7 +496,7 @@ public final class Engine {
     boolean isWorkOverdue = nonces.pollWatch(getLeader()) || host.isLeaderCensoring();
     boolean isLate = timer.pollLateness(isWorkOverdue, host.getMedianSyncMs());
     boolean hasFailed = timer.pollSilence() || host.hasMisbehaved(getLeader());
-    return (isLate && !host.isBodyArriving())
+    return (isLate && (isWorkOverdue || !host.isBodyArriving()))
         || (hasFailed && getView().round() == pacemaker.getRound())
         || stepDown.hasLeaderResigned(pacemaker.getRound());
   }

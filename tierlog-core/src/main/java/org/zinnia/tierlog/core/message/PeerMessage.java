@@ -455,7 +455,11 @@ public sealed interface PeerMessage extends Encodable {
       /** From a committee member: do not pass it on again. */
       MEMBER,
       /** From a committee member: the leader must commit it by the inclusion deadline. */
-      DEMANDED
+      DEMANDED,
+      /**
+       * Like {@link #MEMBER}, and the sender checks the rate at which the leader includes these.
+       */
+      WATCHED
     }
 
     @Override

@@ -307,6 +307,7 @@ public final class PeerMessageCodec {
       case MEMBER -> 2;
       case DEMANDED -> 3;
       case CREDIT_REQUEST -> 4;
+      case WATCHED -> 5;
     };
   }
 
@@ -317,6 +318,7 @@ public final class PeerMessageCodec {
       case 2 -> BundleForward.Route.MEMBER;
       case 3 -> BundleForward.Route.DEMANDED;
       case 4 -> BundleForward.Route.CREDIT_REQUEST;
+      case 5 -> BundleForward.Route.WATCHED;
       default -> throw new DecodeException("unknown bundle route " + code);
     };
   }

@@ -25,6 +25,7 @@ public final class TransferProgress {
   private int backoffExponent;
   private long backoffResetMs;
   private long firstChunkMs;
+  private long chunkByteCount;
   private long deadlineMs = Long.MIN_VALUE;
 
   /**
@@ -49,6 +50,7 @@ public final class TransferProgress {
    */
   public void onChunk(PeerMessage.Chunk chunk, long committedHeight) {
     long nowMs = clock.getNowMs();
+    chunkByteCount += chunk.bytes().getLength();
     if (chunk.offset() == 0) {
       firstChunkMs = nowMs;
       bundleCount = committedHeight > countedHeight ? 1 : bundleCount + 1;
@@ -58,10 +60,7 @@ public final class TransferProgress {
     if (bundleCount > MAX_BUNDLES_PER_COMMIT) {
       return;
     }
-    long dueMs =
-        firstChunkMs
-            + ((long) (chunk.offset() + chunk.bytes().getLength()) << backoffExponent)
-                / MIN_BYTES_PER_MS;
+    long dueMs = firstChunkMs + computeTransferMs(chunk.offset() + chunk.bytes().getLength());
     isTooSlow = nowMs > dueMs;
     deadlineMs = Math.min(nowMs, dueMs) + timeoutMs;
   }
@@ -88,5 +87,14 @@ public final class TransferProgress {
   /** Returns true until a timeout after the last timely chunk, which covers the batch's votes. */
   public boolean isArriving() {
     return !clock.isDue(deadlineMs);
+  }
+
+  public long getChunkByteCount() {
+    return chunkByteCount;
+  }
+
+  /** Returns the time of {@code byteCount} at the present minimum speed. */
+  public long computeTransferMs(long byteCount) {
+    return (byteCount << backoffExponent) / MIN_BYTES_PER_MS;
   }
 }

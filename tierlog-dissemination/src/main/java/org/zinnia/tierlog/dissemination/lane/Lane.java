@@ -149,6 +149,16 @@ public final class Lane {
     return transferProgress.isArriving();
   }
 
+  /** Returns the total size of the leaders' chunks that have arrived. */
+  public long getChunkByteCount() {
+    return transferProgress.getChunkByteCount();
+  }
+
+  /** Returns how long a leader may take for {@code byteCount} in chunks. */
+  public long computeTransferMs(long byteCount) {
+    return transferProgress.computeTransferMs(byteCount);
+  }
+
   /** Returns 0 unless leaders have recently failed to send a large bundle at the minimum speed. */
   public long getTransferBackoffMs() {
     return transferProgress.getBackoffMs();

@@ -56,6 +56,12 @@ final class BenchStressCommand implements Callable<Integer> {
       description = "An existing directory for the temporary labs.")
   Path directory = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first port of each lab. Default: a free range.")
+  @Nullable Integer basePort;
+
   @Mixin Output output = new Output();
 
   @Override
@@ -80,6 +86,7 @@ final class BenchStressCommand implements Callable<Integer> {
             NetworkProfile.readFile(networkFile),
             seed,
             overloadFactor,
+            basePort,
             output::printProgress);
     List<StressResult> results = new ArrayList<>();
     for (StressCase stressCase : cases) {

@@ -44,6 +44,7 @@ final class OverloadFalsifier extends Behavior {
           when isLeader(forward.engine())
               && message.isVerified()
               && forward.route() != BundleForward.Route.MEMBER
+              && forward.route() != BundleForward.Route.WATCHED
               && forward.route() != BundleForward.Route.DEMANDED -> {
         BundleHeader header = message.getBundles().getFirst().getHeader();
         streams

@@ -56,6 +56,7 @@ public record StressBench(
     NetworkProfile network,
     long seed,
     double overloadFactor,
+    @Nullable Integer basePort,
     Consumer<String> progress) {
   /** Queues fill during the first seconds of an overload, which its figures omit. */
   private static final int OVERLOAD_TRANSIENT_S = 4;
@@ -114,7 +115,7 @@ public record StressBench(
                 /* segmentMib= */ null,
                 /* accountsPerMember= */ null,
                 cpuCount == null ? CORES_PER_REPLICA : (double) cpuCount / layout.memberCount(),
-                /* basePort= */ null,
+                basePort,
                 List.of(),
                 /* application= */ null));
     // The cache takes half a minute to build, and matters only to a replica that starts under load.

@@ -1,11 +1,13 @@
 package org.zinnia.tierlog.mempool.entry;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
@@ -111,14 +113,18 @@ final class CreditSender {
   }
 
   /**
-   * Alternates between sending to the lane's leader and through {@code validator}, in case the
-   * leader cannot or will not take bundles from this replica. A bundle that was sent at {@code
-   * failedSentMs}, before the last switch, does not count.
+   * Sends through the committee's next member, in case the leader cannot or will not take bundles
+   * from this replica. Each of them checks the leader's rate. Does nothing if the path has changed
+   * since {@code failedSinceMs}.
    */
-  void switchPath(Lane lane, int validator, long failedSentMs) {
+  void switchPath(Lane lane, long failedSinceMs, RandomGenerator random) {
     Path path = pathsByLane.get(lane.getIndex());
-    if (path == null || failedSentMs >= path.sinceMs()) {
-      int receiver = getReceiver(lane) == lane.getLeader() ? validator : lane.getLeader();
+    if (path == null || failedSinceMs >= path.sinceMs()) {
+      List<Integer> members = new ArrayList<>(lane.getCommittee().getMembers());
+      members.removeIf(member -> member == lane.getLeader());
+      int index =
+          path == null ? random.nextInt(members.size()) : members.indexOf(path.receiver()) + 1;
+      int receiver = index < members.size() ? members.get(index) : lane.getLeader();
       pathsByLane.put(lane.getIndex(), new Path(lane.getLeader(), receiver, clock.getNowMs()));
     }
   }

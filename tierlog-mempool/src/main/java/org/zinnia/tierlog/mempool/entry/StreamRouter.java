@@ -138,10 +138,22 @@ final class StreamRouter {
                 lane,
                 stream.hasSendableBundle() && sender.isThrottled(lane, stream.getId().member()),
                 other -> !sender.isThrottled(other, stream.getId().member()))
-            .ifPresent(better -> stream.startDraining(better.getIndex()));
+            .ifPresentOrElse(
+                better -> stream.startDraining(better.getIndex()),
+                () -> checkLaneRate(stream, lane));
       }
     }
     return hedgeCount;
+  }
+
+  /**
+   * A leader that slows down evenly makes no bundle late, so validators must be shown its backlog.
+   */
+  private void checkLaneRate(PendingStream stream, Lane lane) {
+    if (stream.hasSendableBundle()
+        && load.getLaneRate(lane.getIndex()) < load.getMinBackloggedRate()) {
+      sender.switchPath(lane, clock.getNowMs() - 2L * timing.targetDelayMs(), random);
+    }
   }
 
   private boolean tryHedge(PendingStream stream, Lane lane) {
@@ -182,20 +194,14 @@ final class StreamRouter {
     if (timer.isEscalationDue(stream, bundle)) {
       outbox.forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
     }
-    if (!hasSpareCapacity(stream, lane)
-        || progress.isStalled()
-        || HedgeTimer.isLarge(bundle.getByteCount())) {
+    if (load.isCongested() || progress.isStalled() || HedgeTimer.isLarge(bundle.getByteCount())) {
       return;
     }
 
     if (selector.isFailing(nextLane)) {
-      List<Integer> validators =
-          committee.getMembers().stream()
-              .filter(member -> member != lane.getLeader() && member != outbox.getSelf())
-              .toList();
       long sentMs = clock.getNowMs() - stream.getUnbatchedMs(clock.getNowMs());
-      sender.switchPath(lane, validators.get(random.nextInt(validators.size())), sentMs);
-    } else if (stream.getHedgeCount() > 0) {
+      sender.switchPath(lane, sentMs, random);
+    } else if (stream.getHedgeCount() > 0 && hasSpareCapacity(stream, lane)) {
       for (Lane other : lanes) {
         if (!other.equals(nextLane) && !selector.isFailing(other)) {
           outbox.forwardBundle(

@@ -172,6 +172,14 @@ public final class LoadMeter {
     return Math.max(MIN_COST_PER_MS, getLaneLoad(lane));
   }
 
+  /**
+   * Returns the cost per millisecond that a leader with a backlog must commit: half of the mean
+   * lane's recent peak.
+   */
+  public double getMinBackloggedRate() {
+    return Math.max(MIN_COST_PER_MS, peakRate) / recentLaneCosts.length / 2;
+  }
+
   /** Returns what the lane orders in {@link Timing#orderWindowMs} at its present rate. */
   public long getLaneWindow(int lane) {
     return (long) (Math.max(getLaneLoad(lane), getMeanLaneRate()) * timing.orderWindowMs());

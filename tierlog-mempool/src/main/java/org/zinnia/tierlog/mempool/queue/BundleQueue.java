@@ -17,12 +17,12 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /**
  * A lane leader's waiting bundles, served by self-clocked weighted fair queueing. Each member is a
  * flow with its {@link LoadMeter#getQueueWeight}, so one that floods the lane delays only itself.
- * Each validator's demand is a flow too, which lets a correct leader meet every {@link
- * InclusionDeadline}.
+ * Each validator has a flow for its {@link InclusionDeadline} and one for its {@link
+ * ThroughputWatch}, so a correct leader satisfies both.
  */
 final class BundleQueue {
-  /** The share of a busy lane that the demands of all validators together can take. */
-  static final double DEMAND_SHARE = 0.5;
+  /** The share of a busy lane for the validators' flows, if each validator uses one of its two. */
+  static final double VALIDATOR_SHARE = 0.5;
 
   private final BatchedSequences sequences;
   private final LoadMeter load;
@@ -34,14 +34,20 @@ final class BundleQueue {
   /** The finish tag of the last bundle that was served, in cost per weight. */
   private double virtualTime;
 
-  private record FlowId(int member, boolean isDemand) {}
+  private enum FlowKind {
+    MEMBER,
+    DEMANDED,
+    WATCHED
+  }
+
+  private record FlowId(int member, FlowKind kind) {}
 
   private static final class ScheduledFlow {
     final FlowId id;
-    final BundleFlow bundles;
+    final Flow bundles;
     double startTag;
 
-    ScheduledFlow(FlowId id, BundleFlow bundles, double startTag) {
+    ScheduledFlow(FlowId id, Flow bundles, double startTag) {
       this.id = id;
       this.bundles = bundles;
       this.startTag = startTag;
@@ -66,17 +72,26 @@ final class BundleQueue {
     virtualTime = 0;
   }
 
-  /** Queues a new bundle if its member has less than {@code maxCost} queued. */
+  /** Queues a new bundle and returns whether it stays. Its member may queue {@code maxCost}. */
   boolean offerBundle(VerifiedBundle bundle, long maxCost) {
-    return getFlow(new FlowId(bundle.getHeader().stream().member(), false))
+    return getFlow(new FlowId(bundle.getHeader().stream().member(), FlowKind.MEMBER))
         .offerBundle(bundle, maxCost);
   }
 
   /** Queues the demand of {@code validator} in place of its previous one. */
   void setDemand(int validator, VerifiedBundle bundle) {
-    FlowId id = new FlowId(validator, true);
+    FlowId id = new FlowId(validator, FlowKind.DEMANDED);
     flows.remove(id);
     getFlow(id).offerBundle(bundle, Long.MAX_VALUE);
+  }
+
+  /**
+   * Queues a bundle that {@code validator} watches. The limit has slack, since the validator may
+   * see a block first.
+   */
+  void offerWatchedBundle(int validator, VerifiedBundle bundle) {
+    getFlow(new FlowId(validator, FlowKind.WATCHED))
+        .offerBundle(bundle, 2 * ThroughputWatch.MAX_WATCHED_COST);
   }
 
   void expireBlockedStreams() {
@@ -92,9 +107,9 @@ final class BundleQueue {
     unorderedCostsByMember.clear();
     unordered.forEach(
         batch -> batch.bundles().forEach(slot -> addUnorderedCost(slot.header(), slot.length())));
-    double demandWeight = computeDemandWeight();
+    double validatorWeight = computeValidatorWeight();
     PriorityQueue<Turn> turns = new PriorityQueue<>(Comparator.comparingDouble(Turn::finishTag));
-    flows.values().forEach(flow -> scheduleTurn(flow, demandWeight, turns));
+    flows.values().forEach(flow -> scheduleTurn(flow, validatorWeight, turns));
 
     List<VerifiedBundle> taken = new ArrayList<>();
     long takenCost = 0;
@@ -113,20 +128,20 @@ final class BundleQueue {
         turn.flow().bundles.removeBundle(turn.bundle());
         turn.flow().startTag = virtualTime;
       }
-      scheduleTurn(turn.flow(), demandWeight, turns);
+      scheduleTurn(turn.flow(), validatorWeight, turns);
     }
     flows.values().removeIf(flow -> flow.bundles.isEmpty());
     virtualTime = flows.isEmpty() ? 0 : virtualTime;
     return taken;
   }
 
-  private void scheduleTurn(ScheduledFlow flow, double demandWeight, PriorityQueue<Turn> turns) {
+  private void scheduleTurn(ScheduledFlow flow, double validatorWeight, PriorityQueue<Turn> turns) {
     VerifiedBundle bundle = flow.bundles.findNextBundle();
     if (bundle != null) {
       long cost = Cost.computeBundleCost(bundle);
       double weight =
-          flow.id.isDemand()
-              ? demandWeight
+          flow.id.kind() != FlowKind.MEMBER
+              ? validatorWeight / (isBesideDemand(flow.id) ? 2 : 1)
               : load.getQueueWeight(
                   flow.id.member(),
                   cost + unorderedCostsByMember.getOrDefault(flow.id.member(), 0L));
@@ -134,22 +149,34 @@ final class BundleQueue {
     }
   }
 
+  private boolean isBesideDemand(FlowId id) {
+    return id.kind() == FlowKind.WATCHED
+        && flows.containsKey(new FlowId(id.member(), FlowKind.DEMANDED));
+  }
+
   private void addUnorderedCost(BundleHeader header, int byteCount) {
     unorderedCostsByMember.merge(
         header.stream().member(), Cost.computeBundleCost(byteCount), Long::sum);
   }
 
-  private double computeDemandWeight() {
+  private double computeValidatorWeight() {
     double memberWeight = 0;
     for (FlowId id : flows.keySet()) {
-      memberWeight += id.isDemand() ? 0 : load.getQueueWeight(id.member(), 0);
+      memberWeight += id.kind() != FlowKind.MEMBER ? 0 : load.getQueueWeight(id.member(), 0);
     }
-    return Math.max(1, memberWeight) * DEMAND_SHARE / (1 - DEMAND_SHARE) / committeeSize;
+    return Math.max(1, memberWeight) * VALIDATOR_SHARE / (1 - VALIDATOR_SHARE) / committeeSize;
   }
 
-  private BundleFlow getFlow(FlowId id) {
+  private Flow getFlow(FlowId id) {
     return flows.computeIfAbsent(
-            id, _ -> new ScheduledFlow(id, new BundleFlow(sequences), virtualTime))
+            id,
+            _ ->
+                new ScheduledFlow(
+                    id,
+                    id.kind() == FlowKind.MEMBER
+                        ? new MemberFlow(sequences)
+                        : new ValidatorFlow(sequences),
+                    virtualTime))
         .bundles;
   }
 }

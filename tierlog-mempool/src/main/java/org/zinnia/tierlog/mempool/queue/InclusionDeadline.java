@@ -19,18 +19,13 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * A validator's only check against censorship. It demands one escalated bundle at a time from the
+ * A validator's check against censorship. It demands one escalated bundle at a time from the
  * leader, and the leader is overdue if the lane does not commit that bundle in time. A correct
  * leader has credit for one demand of each validator, so no backlog excuses it.
  */
 final class InclusionDeadline {
   /** A demand that is in a batch at its deadline has this many more timeouts to be committed. */
   private static final int COMMIT_TIMEOUTS = 2;
-
-  /**
-   * The leader's window may be full from this share on, since some batches are still in transit.
-   */
-  private static final double FULL_WINDOW_SHARE = 0.5;
 
   private final StepClock clock;
   private final Outbox outbox;
@@ -39,14 +34,13 @@ final class InclusionDeadline {
   private final LoadMeter load;
   private final StreamCounters counters;
   private final Deadline nextCheck;
+  private final ServiceClock serviceClock;
 
   /** One for each entry replica. */
   private final Map<Integer, Escalation> escalations = new LinkedHashMap<>();
 
   private @Nullable VerifiedBundle demand;
-  private double elapsedMs;
-  private long checkedMs;
-  private long committedCostSinceCheck;
+  private ServiceClock.Mark demandStart;
   private boolean isOverdue;
 
   /**
@@ -69,11 +63,17 @@ final class InclusionDeadline {
     this.load = load;
     this.counters = counters;
     this.nextCheck = new Deadline(clock);
+    this.serviceClock = new ServiceClock(clock, timing, lane, load);
+    this.demandStart = serviceClock.advanceClock();
   }
 
   void addBundle(int entryReplica, VerifiedBundle bundle) {
     Escalation escalation = new Escalation(bundle, clock.getNowMs() + computeDeadlineMs(bundle));
     escalations.merge(entryReplica, escalation, (held, _) -> isOrderable(held) ? held : escalation);
+  }
+
+  @Nullable VerifiedBundle getDemand() {
+    return demand;
   }
 
   /** A new leader is sent the demand again, and has a whole deadline. */
@@ -83,8 +83,8 @@ final class InclusionDeadline {
   }
 
   void onCommitted(HeldBatch batch) {
-    committedCostSinceCheck +=
-        Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size());
+    serviceClock.onCommitted(
+        Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
   }
 
   /** Demands the next bundle from {@code leader}, and returns whether the leader is overdue. */
@@ -106,44 +106,29 @@ final class InclusionDeadline {
     } else if (!earliest.equals(demand)) {
       clearDemand();
       demand = earliest;
+      demandStart = serviceClock.advanceClock();
       outbox.forwardBundle(
           List.of(leader), lane.getCommittee().getEngine(), Route.DEMANDED, earliest);
     } else {
-      elapsedMs += measureElapsedMs();
-      double lateMs = elapsedMs - computeDeadlineMs(earliest);
+      double lateMs = serviceClock.measureElapsedMs(demandStart) - computeDeadlineMs(earliest);
       isOverdue =
           lateMs > COMMIT_TIMEOUTS * timing.laneTimeoutMs()
               || (lateMs > 0
                   && !readBranch(lane.getChain().getNewest()).isObsolete(earliest.getHeader()));
     }
-    checkedMs = clock.getNowMs();
-    committedCostSinceCheck = 0;
     return isOverdue;
-  }
-
-  /**
-   * A leader with a full window waits for tier 2, so then only what it commits counts, at the time
-   * that the lane needs for it. A pause of this replica counts as one round trip.
-   */
-  private double measureElapsedMs() {
-    return !isWindowFull()
-        ? Math.min(clock.getNowMs() - checkedMs, timing.laneIntervalMs() + timing.roundTripMs())
-        : Math.min(
-            timing.roundTripMs(), committedCostSinceCheck / load.getLaneRate(lane.getIndex()));
   }
 
   /** In the fair queue, as much of every other validator's demand may precede this one. */
   private double computeDeadlineMs(VerifiedBundle bundle) {
     double precedingCost =
-        lane.getCommittee().getSize() * Cost.computeBundleCost(bundle) / BundleQueue.DEMAND_SHARE;
+        lane.getCommittee().getSize()
+            * Cost.computeBundleCost(bundle)
+            / BundleQueue.VALIDATOR_SHARE;
     return Timing.computeChunkingMs(bundle.getByteCount())
         + Math.max(
             timing.laneTimeoutMs(),
             timing.minHedgeDelayMs() + precedingCost / load.getLaneRate(lane.getIndex()));
-  }
-
-  private boolean isWindowFull() {
-    return lane.getBacklogCost() >= FULL_WINDOW_SHARE * load.getLaneWindow(lane.getIndex());
   }
 
   private boolean isOrderable(Escalation escalation) {
@@ -158,7 +143,6 @@ final class InclusionDeadline {
 
   private void clearDemand() {
     demand = null;
-    elapsedMs = 0;
     isOverdue = false;
   }
 }

@@ -42,6 +42,7 @@ public final class Mempool {
   private final BundleQueue queue;
   private final CreditGrants grants;
   private final InclusionDeadline inclusionDeadline;
+  private final ThroughputWatch throughputWatch;
   private final Deadline nextGapExpiry;
 
   private Pacer pacer;
@@ -68,6 +69,7 @@ public final class Mempool {
     this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load, epoch.getTiming());
     this.inclusionDeadline =
         new InclusionDeadline(clock, outbox, epoch.getTiming(), lane, load, counters);
+    this.throughputWatch = new ThroughputWatch(clock, epoch, lane, load, counters);
     this.nextGapExpiry = new Deadline(clock);
     this.pacer = createPacer();
     lane.addOrderListener(tip -> onOrdered(tip.batch()));
@@ -85,6 +87,7 @@ public final class Mempool {
       sequences.resetBranch(List.of());
       grants.clear();
       inclusionDeadline.onViewChange();
+      throughputWatch.onViewChange();
       pacer = createPacer();
     }
   }
@@ -96,7 +99,8 @@ public final class Mempool {
     } else if (route == Route.ESCALATED) {
       inclusionDeadline.addBundle(sender, bundle);
     } else if (route == Route.ENTRY || route == Route.CREDIT_REQUEST) {
-      outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), Route.MEMBER, bundle);
+      Route nextRoute = throughputWatch.tryWatchBundle(bundle) ? Route.WATCHED : Route.MEMBER;
+      outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), nextRoute, bundle);
     }
   }
 
@@ -145,12 +149,15 @@ public final class Mempool {
   /** Reports each batch that the lane commits, in the order of their heights. */
   public void onCommitted(HeldBatch batch) {
     inclusionDeadline.onCommitted(batch);
+    throughputWatch.onCommitted(
+        Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
     pacer.onCommitted(batch.getRef().height(), clock.getNowMs());
   }
 
-  /** Returns whether the leader has missed the inclusion deadline of a bundle. */
+  /** Returns whether the leader has missed the inclusion deadline of a bundle, or is too slow. */
   public boolean pollInclusion() {
-    return inclusionDeadline.pollDemand(leader);
+    boolean isOverdue = inclusionDeadline.pollDemand(leader);
+    return throughputWatch.pollSlowness(inclusionDeadline.getDemand()) || isOverdue;
   }
 
   private void queueBundle(int sender, Route route, VerifiedBundle bundle) {
@@ -159,13 +166,15 @@ public final class Mempool {
       queue.setDemand(sender, bundle);
       return;
     }
+    if (route == Route.WATCHED && lane.getCommittee().contains(sender)) {
+      queue.offerWatchedBundle(sender, bundle);
+    }
+    boolean isPassedOn = route == Route.MEMBER || route == Route.WATCHED;
     // A copy earns no grant, or a replica could divert a member's grants by repeating its bundles.
     long maxCost = CREDIT_TOLERANCE_FACTOR * grants.getCredit(member) + Limits.MAX_BUNDLE_BYTES;
-    if (queue.offerBundle(bundle, maxCost)
-        && (route == Route.CREDIT_REQUEST || route == Route.MEMBER)) {
+    if (queue.offerBundle(bundle, maxCost) && (route == Route.CREDIT_REQUEST || isPassedOn)) {
       // A validator does not name the entry replica, which is usually the member's own.
-      grants.onRequest(
-          route == Route.MEMBER ? member : sender, member, pacer.getCreditPool(), isThrottling);
+      grants.onRequest(isPassedOn ? member : sender, member, pacer.getCreditPool(), isThrottling);
     } else if (route == Route.CREDIT_REQUEST && isThrottling) {
       grants.onThrottledCopy(sender, member);
     }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.mempool.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.service.StreamCounters;
@@ -105,6 +107,54 @@ class BundleQueueTest {
     List.of(second, first, otherStream).forEach(this::offerBundle);
 
     assertThat(takeBundles(Limits.MAX_BATCH_BYTES)).containsExactly(first, otherStream, second);
+  }
+
+  /** Bug 644: any replica that has seen the backlog can keep the queue full of it. */
+  @Test
+  void aStreamsBacklogDoesNotKeepOutItsMembersOtherStreams() {
+    int backlogCount = fillQueue(0, LARGE_BYTES);
+    int otherCount = 0;
+    while (offerBundle(createBundle(0, 1, otherCount, LARGE_BYTES))) {
+      otherCount++;
+    }
+
+    assertThat(otherCount).isBetween(backlogCount / 2 - 1, backlogCount / 2 + 1);
+  }
+
+  /** Bug 644. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void replayedBundlesAfterAGapDoNotDisplaceAStream(int replayedStream) {
+    offerBundle(createBundle(0, replayedStream, 0, 1));
+    List<VerifiedBundle> replays =
+        IntStream.range(100, 200)
+            .mapToObj(sequence -> createBundle(0, replayedStream, sequence, LARGE_BYTES))
+            .toList();
+    List<VerifiedBundle> expected =
+        IntStream.range(0, 5).mapToObj(sequence -> createBundle(0, 0, sequence, 1)).toList();
+
+    for (VerifiedBundle bundle : expected) {
+      replays.forEach(this::offerBundle);
+      offerBundle(bundle);
+    }
+
+    assertThat(takeBundles(Long.MAX_VALUE))
+        .map(VerifiedBundle::getHeader)
+        .containsAll(expected.stream().map(VerifiedBundle::getHeader).toList());
+  }
+
+  @Test
+  void aWatchedBundleIsServedAlthoughItsMemberHasFilledItsQueue() {
+    int admittedCount = fillQueue(0, LARGE_BYTES);
+    VerifiedBundle watched = createBundle(0, 0, admittedCount, LARGE_BYTES);
+
+    queue.offerWatchedBundle(1, watched);
+
+    List<VerifiedBundle> taken = new ArrayList<>();
+    while (queue.hasReadyBundle()) {
+      taken.addAll(takeBundles(Long.MAX_VALUE));
+    }
+    assertThat(taken).endsWith(watched);
   }
 
   @Test

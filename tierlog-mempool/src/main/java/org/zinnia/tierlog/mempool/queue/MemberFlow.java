@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.mempool.queue;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -14,10 +15,10 @@ import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
- * The queued bundles of one member, or the demand of one validator. Streams take turns, and each is
- * served by sequence. A bundle after a gap waits for its predecessor.
+ * The queued bundles of one member. Streams take turns, and each is served by sequence. A bundle
+ * after a gap waits for its predecessor.
  */
-final class BundleFlow {
+final class MemberFlow implements Flow {
   private final BatchedSequences sequences;
   private final SequencedMap<StreamKey, NavigableMap<Long, VerifiedBundle>> streams =
       new LinkedHashMap<>();
@@ -26,24 +27,26 @@ final class BundleFlow {
   /** The first bundle of each stream that had a gap at the last {@link #expireBlockedStreams}. */
   private Set<BundleHeader> blockedHeads = Set.of();
 
-  BundleFlow(BatchedSequences sequences) {
+  private record StreamSummary(StreamKey key, boolean hasGap, long cost) {}
+
+  MemberFlow(BatchedSequences sequences) {
     this.sequences = sequences;
   }
 
-  boolean isEmpty() {
+  @Override
+  public boolean isEmpty() {
     return streams.isEmpty();
   }
 
   /**
-   * Adds a new bundle if the flow holds less than {@code maxCost}, and returns whether it did.
-   * Bundles after a gap make room for one that continues its stream.
+   * Adds a new bundle, and returns whether it stays. The flow keeps less than {@code maxCost}
+   * besides one bundle. Any replica may replay bundles that it has seen, so what a full flow drops
+   * does not depend on the order of arrival.
    */
-  boolean offerBundle(VerifiedBundle bundle, long maxCost) {
+  @Override
+  public boolean offerBundle(VerifiedBundle bundle, long maxCost) {
     BundleHeader header = bundle.getHeader();
-    if (cost >= maxCost && sequences.continuesStream(header)) {
-      removeStreams(this::isBlocked);
-    }
-    if (cost >= maxCost || sequences.isObsolete(header)) {
+    if (sequences.isObsolete(header)) {
       return false;
     }
     NavigableMap<Long, VerifiedBundle> stream =
@@ -55,11 +58,12 @@ final class BundleFlow {
     stream.put(header.firstSequence(), bundle);
     cost +=
         Cost.computeBundleCost(bundle) - (existing == null ? 0 : Cost.computeBundleCost(existing));
-    return true;
+    dropExcess(maxCost);
+    return stream.containsKey(header.firstSequence());
   }
 
-  /** Returns the next bundle that continues its stream, and drops obsolete ones before it. */
-  @Nullable VerifiedBundle findNextBundle() {
+  @Override
+  public @Nullable VerifiedBundle findNextBundle() {
     for (var iterator = streams.values().iterator(); iterator.hasNext(); ) {
       NavigableMap<Long, VerifiedBundle> stream = iterator.next();
       while (!stream.isEmpty() && sequences.isObsolete(getHead(stream))) {
@@ -74,8 +78,9 @@ final class BundleFlow {
     return null;
   }
 
-  /** Removes the result of {@link #findNextBundle}, and ends its stream's turn. */
-  void removeBundle(VerifiedBundle bundle) {
+  /** Also ends the turn of the bundle's stream. */
+  @Override
+  public void removeBundle(VerifiedBundle bundle) {
     StreamKey key = new StreamKey(bundle.getHeader());
     NavigableMap<Long, VerifiedBundle> stream = Objects.requireNonNull(streams.remove(key));
     cost -= Cost.computeBundleCost(stream.pollFirstEntry().getValue());
@@ -85,13 +90,50 @@ final class BundleFlow {
   }
 
   /** Drops the streams that have had the same gap since the previous call. */
-  void expireBlockedStreams() {
+  @Override
+  public void expireBlockedStreams() {
     removeStreams(head -> blockedHeads.contains(head) && isBlocked(head));
     blockedHeads =
         streams.values().stream()
-            .map(BundleFlow::getHead)
+            .map(MemberFlow::getHead)
             .filter(this::isBlocked)
             .collect(Collectors.toSet());
+  }
+
+  /** Shortens streams from their ends: first those with a gap, then the costliest. */
+  private void dropExcess(long maxCost) {
+    while (cost > maxCost) {
+      StreamSummary victim =
+          streams.keySet().stream()
+              .map(this::summarizeStream)
+              .max(
+                  Comparator.comparing(StreamSummary::hasGap)
+                      .thenComparingLong(StreamSummary::cost))
+              .orElseThrow();
+      NavigableMap<Long, VerifiedBundle> stream = Objects.requireNonNull(streams.get(victim.key()));
+      long lastCost = Cost.computeBundleCost(stream.lastEntry().getValue());
+      if (cost - lastCost < maxCost) {
+        return;
+      }
+      cost -= lastCost;
+      stream.pollLastEntry();
+      if (stream.isEmpty()) {
+        streams.remove(victim.key());
+      }
+    }
+  }
+
+  private StreamSummary summarizeStream(StreamKey key) {
+    NavigableMap<Long, VerifiedBundle> stream = Objects.requireNonNull(streams.get(key));
+    boolean hasGap = isBlocked(getHead(stream));
+    long endSequence = getHead(stream).firstSequence();
+    long streamCost = 0;
+    for (VerifiedBundle bundle : stream.values()) {
+      hasGap |= bundle.getHeader().firstSequence() > endSequence;
+      endSequence = Math.max(endSequence, bundle.getHeader().getEndSequence());
+      streamCost += Cost.computeBundleCost(bundle);
+    }
+    return new StreamSummary(key, hasGap, streamCost);
   }
 
   private boolean isBlocked(BundleHeader head) {

@@ -1,0 +1,172 @@
+package org.zinnia.tierlog.mempool.queue;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.VerifiedBundle;
+
+/**
+ * A validator's check of the rate at which the leader includes the bundles that it passes on. The
+ * {@link InclusionDeadline} alone would let a leader hold a member to one bundle in each deadline.
+ * See journal/bug-643-leader-serves-only-demands.md.
+ */
+final class ThroughputWatch {
+  /** What a validator watches of all members together. */
+  static final long MAX_WATCHED_COST = 4 << 20;
+
+  private final StepClock clock;
+  private final Timing timing;
+  private final Lane lane;
+  private final LoadMeter load;
+  private final ServiceClock serviceClock;
+  private final long maxMemberCost;
+  private final Deadline nextCheck;
+  private final Deadline verdictExpiry;
+
+  /** The unbatched bundles, in the order in which they were sent. */
+  private final Deque<WatchedBundle> bundles = new ArrayDeque<>();
+
+  private final Map<Integer, Long> costsByMember = new HashMap<>();
+
+  /** The branch up to {@link #branchTip}, followed by {@link #bundles}. */
+  private final BatchedSequences sequences;
+
+  private @Nullable ProposalRef branchTip;
+
+  /** How far the lane's commits are behind {@link LoadMeter#getMinBackloggedRate}. */
+  private double lagMs;
+
+  private long checkedMs;
+
+  /** Is 2 once another bundle's demand has taken half of this validator's rate. */
+  private int queueingFactor = 1;
+
+  /**
+   * A correct leader has served the bundle and its predecessors {@code queueingMs} after {@code
+   * start}.
+   */
+  private record WatchedBundle(
+      BundleHeader header, long cost, long sentMs, ServiceClock.Mark start, double queueingMs) {}
+
+  ThroughputWatch(
+      StepClock clock, Epoch epoch, Lane lane, LoadMeter load, StreamCounters counters) {
+    this.clock = clock;
+    this.timing = epoch.getTiming();
+    this.lane = lane;
+    this.load = load;
+    this.serviceClock = new ServiceClock(clock, timing, lane, load);
+    this.maxMemberCost = MAX_WATCHED_COST / epoch.getValidators().getSize();
+    this.nextCheck = new Deadline(clock);
+    this.verdictExpiry = new Deadline(clock);
+    this.sequences = new BatchedSequences(counters);
+  }
+
+  /**
+   * Watches the bundle if it continues its stream and fits its member's part, and returns whether
+   * it does.
+   */
+  boolean tryWatchBundle(VerifiedBundle bundle) {
+    if (!lane.getChain().getNewest().equals(branchTip)) {
+      removeBatchedBundles();
+    }
+    BundleHeader header = bundle.getHeader();
+    long cost = Cost.computeBundleCost(bundle);
+    if (!sequences.continuesStream(header)
+        || costsByMember.getOrDefault(header.stream().member(), 0L) + cost > maxMemberCost) {
+      return false;
+    }
+    ServiceClock.Mark now = serviceClock.advanceClock();
+    WatchedBundle last = bundles.peekLast();
+    double precedingMs =
+        last == null
+            ? 0
+            : last.queueingMs() - (now.serviceMs() - last.start().serviceMs()) / queueingFactor;
+    double rate =
+        BundleQueue.VALIDATOR_SHARE
+            * load.getLaneRate(lane.getIndex())
+            / lane.getCommittee().getSize();
+    addBundle(
+        new WatchedBundle(
+            header, cost, clock.getNowMs(), now, Math.max(0, precedingMs) + cost / rate));
+    return true;
+  }
+
+  void onViewChange() {
+    bundles.clear();
+    branchTip = null;
+    lagMs = 0;
+    verdictExpiry.expire();
+  }
+
+  void onCommitted(long cost) {
+    serviceClock.onCommitted(cost);
+    lagMs = Math.max(0, lagMs - cost / load.getMinBackloggedRate());
+  }
+
+  /**
+   * Returns whether the leader was too slow. That holds until an entry replica has had time to try
+   * every validator.
+   */
+  boolean pollSlowness(@Nullable VerifiedBundle demand) {
+    if (!bundles.isEmpty() && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
+      removeBatchedBundles();
+      if (demand != null && !sequences.isObsolete(demand.getHeader())) {
+        queueingFactor = 2;
+      }
+      if (!bundles.isEmpty() && checkOldestBundle(bundles.getFirst())) {
+        verdictExpiry.restart((long) lane.getCommittee().getSize() * timing.grantLifetimeMs());
+      }
+    }
+    return !verdictExpiry.hasExpired();
+  }
+
+  /** Returns whether this validator's flow, or the whole lane, is behind its rate. */
+  private boolean checkOldestBundle(WatchedBundle oldest) {
+    long elapsedMs = Math.min(clock.getNowMs() - checkedMs, timing.roundTripMs());
+    checkedMs = clock.getNowMs();
+    double minWindow = load.getMinBackloggedRate() * timing.orderWindowMs();
+    boolean hasBacklogAndRoom =
+        clock.getNowMs() - oldest.sentMs() > timing.minHedgeDelayMs()
+            && lane.getBacklogCost() < ServiceClock.FULL_WINDOW_SHARE * minWindow;
+    lagMs = Math.max(0, lagMs + (hasBacklogAndRoom ? elapsedMs : -elapsedMs));
+    double waitedMs = serviceClock.measureElapsedMs(oldest.start());
+    return (lagMs > timing.targetDelayMs() && waitedMs > timing.minHedgeDelayMs())
+        || waitedMs > queueingFactor * oldest.queueingMs() + timing.targetDelayMs();
+  }
+
+  private void removeBatchedBundles() {
+    branchTip = lane.getChain().getNewest();
+    sequences.resetBranch(lane.getChain().getPath(0, branchTip));
+    List<WatchedBundle> previous = List.copyOf(bundles);
+    bundles.clear();
+    costsByMember.clear();
+    for (WatchedBundle bundle : previous) {
+      if (sequences.continuesStream(bundle.header())) {
+        addBundle(bundle);
+      }
+    }
+    if (bundles.isEmpty()) {
+      lagMs = 0;
+      queueingFactor = 1;
+    }
+  }
+
+  private void addBundle(WatchedBundle bundle) {
+    bundles.add(bundle);
+    sequences.addBundle(bundle.header());
+    costsByMember.merge(bundle.header().stream().member(), bundle.cost(), Long::sum);
+  }
+}
