@@ -63,7 +63,10 @@ export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffe
     (code) => page.readUInt8(code >> 3) & (1 << (code & 7)),
   );
   const width = page.readInt16BE(WIDTH_OFFSET);
-  const names: Record<number, string> = { 255: "application_error" };
+  const names: Record<number, string> = {
+    254: "wrong_application",
+    255: "application_error",
+  };
   let start = 0;
   for (const [row, code] of codes.entries()) {
     const end =

@@ -32,6 +32,7 @@ export const OUTCOME_NAMES: Record<number, string> = {
   28: "reservation_mismatch",
   29: "not_party",
   30: "limit_exceeded",
+  254: "wrong_application",
   255: "application_error",
 };
 

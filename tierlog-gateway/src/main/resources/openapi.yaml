@@ -22,8 +22,9 @@ paths:
     post:
       operationId: submitPayment
       summary: Save one payment
-      description: Returns once the payment has its final index. It does not wait for the outcome.
+      description: Returns once the payment has its final index.
       parameters:
+        - $ref: "#/components/parameters/Wait"
         - name: Idempotency-Key
           in: header
           required: true
@@ -63,6 +64,8 @@ paths:
       description: |
         Each payment has its own key and result, and they may be ordered in any order. If one is
         invalid, none is submitted. The body has 4 MiB at most.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
       requestBody:
         required: true
         content:
@@ -80,6 +83,82 @@ paths:
       responses:
         "200":
           description: One result for each payment, in the order of the request. Check each `status`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items: { $ref: "#/components/schemas/SubmitResult" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/instructions:
+    post:
+      operationId: submitInstruction
+      summary: Save one instruction
+      description: Returns once the instruction has its final index.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: With or without surrounding double quotes.
+          schema: { $ref: "#/components/schemas/IdempotencyKey" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Instruction" }
+      responses:
+        "201":
+          description: This request saved the instruction.
+          headers:
+            Location:
+              schema: { type: string }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SubmitResult" }
+        "200":
+          description: An earlier request saved the same instruction.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SubmitResult" }
+        "409":
+          description: The key belongs to another instruction. This one is not in the log.
+          content:
+            application/problem+json:
+              schema: { $ref: "#/components/schemas/Problem" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
+        "429": { $ref: "#/components/responses/Overloaded" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/instruction-batches:
+    post:
+      operationId: submitInstructions
+      summary: Save up to 1,000 instructions
+      description: |
+        Each instruction has its own key and result, and they may be ordered in any order. If one is
+        invalid, none is submitted. The body has 4 MiB at most.
+      parameters:
+        - $ref: "#/components/parameters/Wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [instructions]
+              properties:
+                instructions:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items: { $ref: "#/components/schemas/Instruction" }
+      responses:
+        "200":
+          description: One result for each instruction, in the order of the request. Check each `status`.
           content:
             application/json:
               schema:
@@ -187,6 +266,179 @@ paths:
               schema: { $ref: "#/components/schemas/Receipt" }
         "404": { $ref: "#/components/responses/UnknownKey" }
         "410": { $ref: "#/components/responses/OutcomeUnknown" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/instructions/{key}:
+    get:
+      operationId: getInstruction
+      summary: Get an instruction's index and outcome
+      description: Waits until the instruction is saved and its outcome is certified.
+      parameters:
+        - $ref: "#/components/parameters/Key"
+      responses:
+        "200":
+          description: Both are final.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/PaymentState" }
+        "404": { $ref: "#/components/responses/UnknownKey" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/instructions/{key}/receipt:
+    get:
+      operationId: getInstructionReceipt
+      summary: Get an instruction's receipt
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - name: prove
+          in: query
+          description: Waits for the outcome, and adds its proof and the instruction's time.
+          schema: { type: string, enum: [outcome] }
+      responses:
+        "200":
+          description: The receipt file of docs/formats.md, which `tierlog verify` checks offline.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "404": { $ref: "#/components/responses/UnknownKey" }
+        "410": { $ref: "#/components/responses/OutcomeUnknown" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/reservations/{id}:
+    get:
+      operationId: getReservation
+      summary: Get a pending reservation's terms
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Index" } }
+      responses:
+        "200":
+          description: The legs of `member` are held. A reservation that is not pending gets 404.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reservation_id, member, legs, log_size]
+                properties:
+                  reservation_id: { $ref: "#/components/schemas/Index" }
+                  member: { type: integer }
+                  legs: { $ref: "#/components/schemas/Legs" }
+                  expires_at: { $ref: "#/components/schemas/Expiry" }
+                  log_size: { $ref: "#/components/schemas/Index" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/application:
+    get:
+      operationId: getApplication
+      summary: Get the application that runs, and what its versions have declared
+      responses:
+        "200":
+          description: The built-in ledger has no `jar_sha256`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [settings, outcomes, event_types, tables]
+                properties:
+                  jar_sha256: { $ref: "#/components/schemas/Hex" }
+                  settings: { type: object, additionalProperties: { type: string } }
+                  outcomes:
+                    type: array
+                    items:
+                      type: object
+                      required: [code, name, rejection]
+                      properties:
+                        code: { type: integer }
+                        name: { type: string }
+                        rejection: { type: boolean }
+                  event_types:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, name]
+                      properties:
+                        id: { type: integer }
+                        name: { type: string }
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, name, key_bytes]
+                      properties:
+                        id: { type: integer }
+                        name: { type: string }
+                        key_bytes: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tables/{table}/rows:
+    get:
+      operationId: queryRows
+      summary: Get one verified page of a table's rows
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/FirstKey"
+        - $ref: "#/components/parameters/LastKey"
+      responses:
+        "200":
+          description: No row is missing. If there is a `next_key`, it is the `first_key` of the next page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rows, log_size]
+                properties:
+                  rows:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, value]
+                      properties:
+                        key: { $ref: "#/components/schemas/Hex" }
+                        value: { type: string, format: byte }
+                  next_key: { $ref: "#/components/schemas/Hex" }
+                  log_size: { $ref: "#/components/schemas/Index" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/tables/{table}/proof:
+    get:
+      operationId: proveRows
+      summary: Get such a page as evidence for a third party
+      parameters:
+        - $ref: "#/components/parameters/Table"
+        - $ref: "#/components/parameters/FirstKey"
+        - $ref: "#/components/parameters/LastKey"
+      responses:
+        "200":
+          description: The query file of docs/formats.md, whose rows `tierlog verify` checks and prints offline.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: true
+        default: { $ref: "#/components/responses/Error" }
+  /v1/members/{member}/events:
+    get:
+      operationId: readEvents
+      summary: Get one verified page of a member's events
+      parameters:
+        - $ref: "#/components/parameters/Member"
+        - { name: first_batch, in: query, schema: { $ref: "#/components/schemas/Index" } }
+      responses:
+        "200":
+          description: No event is missing. Resume at `next_batch`. It does not wait for new events.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, next_batch, batch_count, log_size]
+                properties:
+                  events:
+                    type: array
+                    items:
+                      type: object
+                      required: [type, payload, time]
+                      properties:
+                        index: { $ref: "#/components/schemas/Index" }
+                        type: { type: string }
+                        payload: { type: string, format: byte }
+                        time: { $ref: "#/components/schemas/BlockTime" }
+                  next_batch: { $ref: "#/components/schemas/Index" }
+                  batch_count: { $ref: "#/components/schemas/Index" }
+                  log_size: { $ref: "#/components/schemas/Index" }
         default: { $ref: "#/components/responses/Error" }
   /v1/accounts/{account}/balance:
     get:
@@ -391,6 +643,26 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 components:
   parameters:
+    Wait:
+      name: wait
+      in: query
+      description: Also waits until each outcome is certified, and adds it to the result.
+      schema: { type: string, enum: [outcome] }
+    Table:
+      name: table
+      in: path
+      required: true
+      schema: { type: string }
+    FirstKey:
+      name: first_key
+      in: query
+      description: The range starts at the lowest key with this prefix.
+      schema: { $ref: "#/components/schemas/Hex" }
+    LastKey:
+      name: last_key
+      in: query
+      description: The range ends at the highest key with this prefix.
+      schema: { $ref: "#/components/schemas/Hex" }
     Key:
       name: key
       in: path
@@ -507,6 +779,7 @@ components:
         from: { $ref: "#/components/schemas/Account" }
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
+        currency: { $ref: "#/components/schemas/Currency" }
         attachment: { $ref: "#/components/schemas/Attachment" }
         expires_at: { $ref: "#/components/schemas/Expiry" }
     Payment:
@@ -518,24 +791,119 @@ components:
         from: { $ref: "#/components/schemas/Account" }
         to: { $ref: "#/components/schemas/Account" }
         amount: { $ref: "#/components/schemas/Amount" }
+        currency: { $ref: "#/components/schemas/Currency" }
         attachment: { $ref: "#/components/schemas/Attachment" }
         expires_at: { $ref: "#/components/schemas/Expiry" }
+    Hex:
+      type: string
+      pattern: "^([0-9a-fA-F]{2})*$"
+    Currency:
+      type: string
+      description: A payment without one is in the ledger's default currency.
+      pattern: "^[A-Za-z]{3}$"
+    Legs:
+      type: array
+      minItems: 1
+      maxItems: 64
+      items:
+        type: object
+        additionalProperties: false
+        required: [from, to, amount, currency]
+        properties:
+          from: { $ref: "#/components/schemas/Account" }
+          to: { $ref: "#/components/schemas/Account" }
+          amount: { $ref: "#/components/schemas/Amount" }
+          currency: { $ref: "#/components/schemas/Currency" }
+    Instruction:
+      description: |
+        It has exactly one field besides `idempotency_key`, which only a batch requires. `application`
+        is for a jar, and the others are for the ledger; see docs/ledger.md.
+      type: object
+      additionalProperties: false
+      properties:
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        open_account:
+          type: object
+          additionalProperties: false
+          required: [account, currency]
+          properties:
+            account: { $ref: "#/components/schemas/Account" }
+            currency: { $ref: "#/components/schemas/Currency" }
+        close_account:
+          type: object
+          additionalProperties: false
+          required: [account]
+          properties:
+            account: { $ref: "#/components/schemas/Account" }
+        fund:
+          type: object
+          additionalProperties: false
+          required: [account, amount, currency]
+          properties:
+            account: { $ref: "#/components/schemas/Account" }
+            amount: { $ref: "#/components/schemas/Amount" }
+            currency: { $ref: "#/components/schemas/Currency" }
+        defund:
+          type: object
+          additionalProperties: false
+          required: [account, amount, currency]
+          properties:
+            account: { $ref: "#/components/schemas/Account" }
+            amount: { $ref: "#/components/schemas/Amount" }
+            currency: { $ref: "#/components/schemas/Currency" }
+        linked_transfers:
+          type: object
+          additionalProperties: false
+          required: [legs]
+          properties:
+            legs: { $ref: "#/components/schemas/Legs" }
+            expires_at: { $ref: "#/components/schemas/Expiry" }
+        reserve:
+          type: object
+          additionalProperties: false
+          required: [legs, expires_at]
+          properties:
+            legs: { $ref: "#/components/schemas/Legs" }
+            expires_at: { $ref: "#/components/schemas/Expiry" }
+        post_reservation:
+          type: object
+          additionalProperties: false
+          required: [reservation_id, legs]
+          properties:
+            reservation_id: { $ref: "#/components/schemas/Index" }
+            legs: { $ref: "#/components/schemas/Legs" }
+        void_reservation:
+          type: object
+          additionalProperties: false
+          required: [reservation_id]
+          properties:
+            reservation_id: { $ref: "#/components/schemas/Index" }
+        application:
+          type: object
+          additionalProperties: false
+          required: [payload]
+          properties:
+            payload: { type: string, format: byte }
+            jar_sha256: { $ref: "#/components/schemas/Hex" }
     SubmitResult:
       type: object
       description: |
         `id` and `index` are those of the payment that holds the key. They are absent for
-        `outcome_unknown` and `future_key`.
+        `outcome_unknown`, `future_key` and `wrong_application`. With `wait=outcome`, a saved or
+        replayed one has its `outcome`, unless that is pruned.
       required: [idempotency_key, status]
       properties:
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
         status:
           type: string
-          enum: [saved, replayed, conflict, outcome_unknown, future_key]
+          enum: [saved, replayed, conflict, outcome_unknown, future_key, wrong_application]
           description: |
             `saved`: by this request. `replayed`: by an earlier one. `conflict`: an earlier request
             saved another payment under the key, and this one is not in the log. `outcome_unknown`: the
             key is dated before the cutoff, and an earlier request may have paid it. `future_key`: the
-            key is new, and dated over five minutes ahead. This request has paid neither.
+            key is new, and dated over five minutes ahead. `wrong_application`: the key is new, and the
+            cluster runs another application. This request has paid none of the last three.
+        outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
         id: { $ref: "#/components/schemas/InstructionId" }
         index: { $ref: "#/components/schemas/Index" }
     PaymentState:
@@ -547,19 +915,10 @@ components:
         index: { $ref: "#/components/schemas/Index" }
         outcome:
           type: string
-          description: Only `settled` has moved money; see docs/ledger.md.
-          enum:
-            - settled
-            - malformed
-            - not_payer_member
-            - unknown_account
-            - insufficient_funds
-            - balance_overflow
-            - expired
-            - unreadable_message
-            - account_closed
-            - currency_mismatch
-            - application_error
+          description: |
+            The lower-case name of an outcome in docs/ledger.md, of which only `settled` has moved
+            money, or one that the application's jar declares.
+          example: settled
     Receipt:
       type: object
       description: The other fields are the proof.

@@ -10,6 +10,9 @@ public record OutcomeCode(int code, String name, boolean isRejection) {
   /** The application threw a {@link RuntimeException}, or returned an undeclared code. */
   public static final OutcomeCode APPLICATION_ERROR = createRejection(255, "application_error");
 
+  /** A gateway submitted the instruction for another application, so this one was not called. */
+  public static final OutcomeCode WRONG_APPLICATION = createRejection(254, "wrong_application");
+
   public OutcomeCode {
     Arguments.checkRange("outcome code", code, 0, 255);
     Arguments.checkName("outcome name", name);

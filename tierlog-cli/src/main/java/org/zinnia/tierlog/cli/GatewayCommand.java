@@ -115,7 +115,7 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--participants",
       paramLabel = "FILE",
-      description = "The currency, and each bank's account by BIC, for ISO 20022 messages.")
+      description = "The currencies, and each bank's accounts by BIC, for ISO 20022 messages.")
   @Nullable Path participantsFile;
 
   @Option(

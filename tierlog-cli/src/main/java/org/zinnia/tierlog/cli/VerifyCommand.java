@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -11,12 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.CorruptedLane;
 import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.EvidenceFile;
 import org.zinnia.tierlog.client.ProofFile;
+import org.zinnia.tierlog.client.QueryFile;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
@@ -43,13 +44,18 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "verify",
     sortOptions = false,
-    description = "Verify receipts and evidence offline, from the genesis file alone.")
+    description =
+        "Verify receipts, query proofs and evidence offline, from the genesis file alone.")
 final class VerifyCommand implements Callable<Integer> {
 
   record EvidenceResult(
       String file, boolean valid, @Nullable String cause, @Nullable CorruptedLane corruptedLane) {}
 
-  record Report(boolean valid, List<ReceiptResult> receipts, List<EvidenceResult> evidence) {}
+  record Report(
+      boolean valid,
+      List<ReceiptResult> receipts,
+      List<EvidenceResult> evidence,
+      List<QueryFileResult> queries) {}
 
   @Mixin GenesisOptions cluster = new GenesisOptions();
   @Mixin Output output = new Output();
@@ -93,7 +99,10 @@ final class VerifyCommand implements Callable<Integer> {
 
   private final Map<Path, EpochChainFile> chains = new HashMap<>();
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = "Receipt or evidence files.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Receipt, query proof or evidence files.")
   List<Path> files = new ArrayList<>();
 
   @Override
@@ -111,10 +120,18 @@ final class VerifyCommand implements Callable<Integer> {
 
     List<ReceiptResult> results = new ArrayList<>();
     List<EvidenceResult> evidence = new ArrayList<>();
+    List<QueryFileResult> queries = new ArrayList<>();
     for (Path file : proofFiles) {
       switch (ProofFile.read(file)) {
         case ReceiptFile content ->
             results.add(verifyReceipt(verifier, file, expandReceipt(file, content), expected));
+        case QueryFile content -> {
+          Checks.checkArgument(
+              expected == null && messageFile == null,
+              "%s answers a query, but --instruction and --message need a receipt",
+              file);
+          queries.add(QueryFileResult.verifyFile(verifier, file, content));
+        }
         case EvidenceFile content -> {
           Checks.checkArgument(
               expected == null && messageFile == null,
@@ -126,13 +143,15 @@ final class VerifyCommand implements Callable<Integer> {
     }
     boolean isValid =
         results.stream().allMatch(ReceiptResult::valid)
-            && evidence.stream().allMatch(EvidenceResult::valid);
+            && evidence.stream().allMatch(EvidenceResult::valid)
+            && queries.stream().allMatch(QueryFileResult::valid);
     output.printResult(
-        new Report(isValid, results, evidence),
+        new Report(isValid, results, evidence, queries),
         () ->
-            Stream.concat(
+            Streams.concat(
                     results.stream().map(ReceiptResult::formatText),
-                    evidence.stream().map(VerifyCommand::formatEvidence))
+                    evidence.stream().map(VerifyCommand::formatEvidence),
+                    queries.stream().map(QueryFileResult::formatText))
                 .collect(Collectors.joining("\n")));
     return isValid ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
   }
@@ -178,9 +197,12 @@ final class VerifyCommand implements Callable<Integer> {
                 () ->
                     new InvalidProofException(
                         "the receipt is not of a payment with the --message file attached"));
+    Payment payment =
+        GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
     MessageCheck check =
         MessageCheck.checkAttachment(
-            Transfer.parse(receipt.getInstruction()),
+            payment == null ? Transfer.parse(receipt.getInstruction()) : payment.transfer(),
+            payment == null ? null : payment.currency(),
             message,
             participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
     InvalidProofException.checkProof(
@@ -211,9 +233,9 @@ final class VerifyCommand implements Callable<Integer> {
     return Optional.of(InstructionFiles.readFile(file))
         .filter(
             message ->
-                Transfer.parseHeader(receipt.getInstruction()) != null
-                    && (Transfer.parse(receipt.getInstruction()).attachment().equals(message)
-                        || (payment != null && payment.transfer().attachment().equals(message))));
+                (payment != null && payment.transfer().attachment().equals(message))
+                    || (Transfer.parseHeader(receipt.getInstruction()) != null
+                        && Transfer.parse(receipt.getInstruction()).attachment().equals(message)));
   }
 
   private Bytes decryptMessage(Payment payment) throws IOException {

@@ -23,7 +23,6 @@ import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.state.EventPage;
-import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
  * Repeats each read on one replica after another until an answer verifies, or the read times out.
@@ -211,9 +210,9 @@ final class LogReader {
     return readLedger(attempt -> queries.getAccounts(attempt.withMinIndex(minIndex), range));
   }
 
-  CompletableFuture<Proven<QueryResult>> queryState(Query query) {
+  CompletableFuture<ProvenQuery> proveQuery(Query query) {
     checkApplicationVersion();
-    return startRead(executionWaitMs, attempt -> queries.queryState(attempt, query));
+    return startRead(executionWaitMs, attempt -> queries.proveQuery(attempt, query));
   }
 
   CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {

@@ -6,9 +6,9 @@ import java.nio.file.Path;
 import org.zinnia.tierlog.protocol.SmallFiles;
 
 /** A file that a third party can verify from the genesis alone. Reading it verifies nothing. */
-public sealed interface ProofFile permits ReceiptFile, EvidenceFile {
+public sealed interface ProofFile permits ReceiptFile, EvidenceFile, QueryFile {
   /**
-   * Reads a file of either kind, as its {@code format} field says.
+   * Reads a file of any kind, as its {@code format} field says.
    *
    * @throws IllegalArgumentException if it is malformed; the message names the file and the field
    */
@@ -16,10 +16,15 @@ public sealed interface ProofFile permits ReceiptFile, EvidenceFile {
     return ProofJson.readFile(
         file,
         "receipt or evidence file",
-        root ->
-            root.path("format").asString("").startsWith(EvidenceFile.FORMAT_PREFIX)
-                ? EvidenceFile.parseTree(root)
-                : ReceiptFile.parseTree(root));
+        root -> {
+          String format = root.path("format").asString("");
+          if (format.startsWith(QueryFile.FORMAT_PREFIX)) {
+            return QueryFile.parseTree(root);
+          }
+          return format.startsWith(EvidenceFile.FORMAT_PREFIX)
+              ? EvidenceFile.parseTree(root)
+              : ReceiptFile.parseTree(root);
+        });
   }
 
   String formatJson();

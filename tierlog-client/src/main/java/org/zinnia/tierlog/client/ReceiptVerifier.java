@@ -18,8 +18,12 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.proof.OutcomeProof;
+import org.zinnia.tierlog.protocol.state.QueryResult;
+import org.zinnia.tierlog.protocol.state.RowPage;
 
 /**
  * Verifies receipts from the genesis alone, without a network. Thread-safe.
@@ -86,6 +90,35 @@ public final class ReceiptVerifier {
         execution.getOutcomes().verifyOutcome(file.index(), chain).name());
     execution.blockProof().verifyBounds(bounds -> bounds.containsIndex(file.index()));
     return receipt.withExecution(execution, chain.copyUntil(file.getEpoch()));
+  }
+
+  /**
+   * Verifies the answer to a query, and returns its rows.
+   *
+   * @throws InvalidProofException naming the first check that fails
+   */
+  public Proven<QueryResult> verifyQuery(QueryFile file) {
+    Checkpoint checkpoint = file.order().checkpoint();
+    EpochChain chain =
+        tryFollowEpochs("query", file.clusterId(), file.epochBoundaries(), checkpoint.epoch());
+    if (chain == null) {
+      return getOtherLogVerifier().verifyQuery(file);
+    }
+    getCachedCertificate(file.order(), chain).verifyOrder();
+    StateSummary summary = file.summary();
+    OutcomeProof.checkSummary(summary, checkpoint);
+    // A range of keys of another length is always empty, and is adjacent to the table's real pages.
+    byte[] queryStem = RowPage.createStem(file.query().getTable(), file.query().getFirstKey());
+    for (RowPage page : file.proof().getPages()) {
+      byte[] stem = page.getStem();
+      InvalidProofException.checkProof(
+          stem[0] != queryStem[0] || stem[1] == queryStem[1],
+          "first_key has %d bytes, but the table's keys have %d",
+          queryStem[1],
+          stem[1]);
+    }
+    return new Proven<>(
+        file.proof().verifyQuery(file.query(), summary.applicationDigest()), summary.logSize());
   }
 
   /**

@@ -38,6 +38,7 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -48,7 +49,6 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedProof;
-import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
@@ -381,7 +381,7 @@ final class ReplicaQueries {
         });
   }
 
-  CompletableFuture<Proven<QueryResult>> queryState(Attempt attempt, Query query) {
+  CompletableFuture<ProvenQuery> proveQuery(Attempt attempt, Query query) {
     long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
     QueryStateRequest request =
         QueryStateRequest.newBuilder()
@@ -390,19 +390,32 @@ final class ReplicaQueries {
             .setLastKey(ByteString.copyFrom(query.getLastKey()))
             .setMinIndex(attempt.minIndex())
             .build();
-    return readState(
+    return callCertified(
         attempt,
         LogGrpc.getQueryStateMethod(),
         request,
-        (proof, summary) -> {
+        StateResponse::getOrderCertificate,
+        (response, checkpoint) -> {
+          StateSummary summary = verifySummary(response, checkpoint);
+          ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
           // An upgrade changes rows without an instruction, so the floor does not cover it.
           InvalidProofException.checkProof(
               summary.block().height() >= changeHeight,
               "the answer is stale: its state has height %d, but the application changed at height %d",
               summary.block().height(),
               changeHeight);
-          return WireBytes.decodeField(proof, StateProof::decode)
-              .verifyQuery(query, summary.applicationDigest());
+          StateProof proof = WireBytes.decodeField(response.getProof(), StateProof::decode);
+          EpochChain epochs = cluster.getEpochs();
+          return new ProvenQuery(
+              new Proven<>(
+                  proof.verifyQuery(query, summary.applicationDigest()), summary.logSize()),
+              new QueryFile(
+                  epochs.getLatestEpoch().getClusterId(),
+                  query,
+                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode),
+                  summary,
+                  proof,
+                  epochs.getBoundaries(checkpoint.epoch())));
         });
   }
 

@@ -405,7 +405,12 @@ public final class TierlogClient implements AutoCloseable {
    * reflect every receipt and read that this client has had.
    */
   public CompletableFuture<Proven<QueryResult>> queryState(Query query) {
-    return runOnLoop(() -> reader.queryState(query));
+    return proveQuery(query).thenApply(ProvenQuery::answer);
+  }
+
+  /** Like {@link #queryState}, with a file that a third party can verify from the genesis. */
+  public CompletableFuture<ProvenQuery> proveQuery(Query query) {
+    return runOnLoop(() -> reader.proveQuery(query));
   }
 
   /**

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.execution;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -25,6 +27,7 @@ import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
+import org.zinnia.tierlog.protocol.state.JarInstruction;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
 import org.zinnia.tierlog.runtime.state.ChunkVerifier;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
@@ -158,6 +161,28 @@ public final class ApplicationMachine implements StateMachine {
     }
     logSize = firstIndex + instructions.size();
     return callRuntime(current -> current.executeInstructions(converted));
+  }
+
+  /** A signed record may be ordered after an upgrade, so only execution can make this check. */
+  @Override
+  public byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
+    Hash jarSha256 = Objects.requireNonNullElse(override, configuration.application()).jarSha256();
+    List<Instruction> selected = new ArrayList<>(records.size());
+    for (int offset = 0; offset < records.size(); offset++) {
+      Bytes payload = JarInstruction.selectPayload(records.get(offset), jarSha256);
+      if (payload != null) {
+        selected.add(
+            new Instruction(
+                firstIndex + offset, member, payload.asByteBuffer().asReadOnlyBuffer()));
+      }
+    }
+    byte[] selectedCodes = callRuntime(current -> current.executeInstructions(selected));
+    byte[] codes = new byte[records.size()];
+    Arrays.fill(codes, (byte) OutcomeCode.WRONG_APPLICATION.code());
+    for (int i = 0; i < selectedCodes.length; i++) {
+      codes[(int) (selected.get(i).index() - firstIndex)] = selectedCodes[i];
+    }
+    return codes;
   }
 
   @Override

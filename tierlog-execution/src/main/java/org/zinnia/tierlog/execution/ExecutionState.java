@@ -177,8 +177,11 @@ public final class ExecutionState {
     streams.recordRun(run);
     logSize = run.getEndIndex();
     List<Bytes> instructions = bundle.viewInstructions(run.skippedCount());
+    StreamId stream = bundle.getStream();
     byte[] runCodes =
-        machine.executeInstructions(run.firstIndex(), bundle.getStream().member(), instructions);
+        StreamId.isGatewayStream(stream.stream())
+            ? machine.executeGatewayRecords(run.firstIndex(), stream.member(), instructions)
+            : machine.executeInstructions(run.firstIndex(), stream.member(), instructions);
     System.arraycopy(
         runCodes, 0, codes, (int) (run.firstIndex() - blockFirstIndex), instructions.size());
   }

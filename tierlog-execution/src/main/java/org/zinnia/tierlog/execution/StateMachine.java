@@ -39,6 +39,11 @@ public interface StateMachine {
    */
   byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions);
 
+  /** Like {@link #executeInstructions}, for the records of a gateway's stream. */
+  default byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
+    return executeInstructions(firstIndex, member, records);
+  }
+
   /** Follows the instructions of every block, including an empty one. */
   void endBlock();
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.InstructionId;
@@ -24,6 +25,7 @@ import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.gateway.payment.WriterGeneration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
@@ -166,6 +168,11 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   @Override
   public synchronized long getCertifiedTimeMs() {
     return certifiedTimeMs;
+  }
+
+  @Override
+  public @Nullable Hash findJarSha256() {
+    return context.getEpochs().getLatestEpoch().getConfiguration().application().jarSha256();
   }
 
   @Override

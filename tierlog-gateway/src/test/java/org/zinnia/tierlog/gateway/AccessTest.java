@@ -48,6 +48,9 @@ import tools.jackson.databind.json.JsonMapper;
 /** Bug 337: every caller could pay, and nothing recorded who had. */
 @Timeout(120)
 class AccessTest {
+  private static final List<String> QUERY_METHODS =
+      List.of("GetReservation", "GetApplication", "QueryRows", "ProveRows", "ReadEvents");
+
   private static final String FILE =
       IsoFiles.createFile("run", IsoFiles.createKeyedTransaction("audited-file", "")).strip();
 
@@ -80,6 +83,13 @@ class AccessTest {
     Stream.of(
             "payments/a",
             "payments/a/receipt",
+            "instructions/a",
+            "instructions/a/receipt",
+            "reservations/x",
+            "application?x=0",
+            "tables/a/rows?x=0",
+            "tables/a/proof?x=0",
+            "members/x/events",
             "accounts/0:0/balance",
             "log?end_index=0",
             "members/0/payments?end_index=0",
@@ -87,7 +97,7 @@ class AccessTest {
             "members/0/statement")
         .forEach(path -> expected.put("GET /v1/" + path, reads));
     expected.put("POST /v1/payment-states", reads);
-    Stream.of("payments", "payment-batches", "iso20022")
+    Stream.of("payments", "payment-batches", "instructions", "instruction-batches", "iso20022")
         .forEach(path -> expected.put("POST /v1/" + path, pays));
 
     try (GatewayFixture fixture = tls.startGateway()) {
@@ -103,9 +113,15 @@ class AccessTest {
             .isEqualTo(operation.getValue());
       }
       for (MethodDescriptor<?, ?> method : GatewayGrpc.getServiceDescriptor().getMethods()) {
-        assertThat(isAllowed(caller.channel(), method))
+        boolean expectsAccess = method.getBareMethodName().startsWith("Submit") ? pays : reads;
+        // The fake cluster answers no query, so an admitted one waits for its deadline.
+        CallOptions options =
+            expectsAccess && QUERY_METHODS.contains(method.getBareMethodName())
+                ? CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(1))
+                : CallOptions.DEFAULT;
+        assertThat(isAllowed(caller.channel(), method, options))
             .as(method.getFullMethodName())
-            .isEqualTo(method.equals(GatewayGrpc.getSubmitPaymentsMethod()) ? pays : reads);
+            .isEqualTo(expectsAccess);
       }
       assertThat(caller.postPayment("key").statusCode()).isEqualTo(pays ? 201 : 403);
       assertThat(
@@ -331,13 +347,12 @@ class AccessTest {
     return new String(curl.getInputStream().readAllBytes(), UTF_8);
   }
 
-  private static <Q, R> boolean isAllowed(ManagedChannel channel, MethodDescriptor<Q, R> method) {
+  private static <Q, R> boolean isAllowed(
+      ManagedChannel channel, MethodDescriptor<Q, R> method, CallOptions options) {
     Q emptyRequest = method.parseRequest(InputStream.nullInputStream());
     try {
       var _ =
-          ClientCalls.blockingServerStreamingCall(
-                  channel, method, CallOptions.DEFAULT, emptyRequest)
-              .hasNext();
+          ClientCalls.blockingServerStreamingCall(channel, method, options, emptyRequest).hasNext();
       return true;
     } catch (StatusRuntimeException e) {
       return e.getStatus().getCode() != Status.Code.PERMISSION_DENIED;

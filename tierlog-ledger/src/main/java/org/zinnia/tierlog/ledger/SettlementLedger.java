@@ -131,6 +131,13 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
+  public byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
+    return machine == null
+        ? getLegacy().executeInstructions(member, records)
+        : machine.executeGatewayRecords(firstIndex, member, records);
+  }
+
+  @Override
   public void endBlock() {
     if (machine != null) {
       machine.endBlock();

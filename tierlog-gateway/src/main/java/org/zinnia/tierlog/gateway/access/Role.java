@@ -14,6 +14,13 @@ enum Role {
       "/v1/payments/{key}",
       "/v1/accounts/{account}/balance",
       "/v1/log",
+      "/v1/instructions/{key}/receipt",
+      "/v1/instructions/{key}",
+      "/v1/reservations/{id}",
+      "/v1/application",
+      "/v1/tables/{table}/rows",
+      "/v1/tables/{table}/proof",
+      "/v1/members/{member}/events",
       "/v1/members/{member}/incoming-payments",
       "/v1/members/{member}/payments",
       "/v1/members/{member}/statement",
@@ -24,13 +31,25 @@ enum Role {
       "StreamPayments",
       "GetReceipt",
       "GetBalance",
+      "GetReservation",
+      "GetApplication",
+      "QueryRows",
+      "ProveRows",
+      "ReadEvents",
       "FollowLog",
       "FollowIncomingPayments",
       "FollowPayments",
       "FollowStatementLines",
       "GetStatement",
       "StreamStatement"),
-  PAY("/v1/payments", "/v1/payment-batches", "/v1/iso20022", "SubmitPayments");
+  PAY(
+      "/v1/payments",
+      "/v1/payment-batches",
+      "/v1/iso20022",
+      "/v1/instructions",
+      "/v1/instruction-batches",
+      "SubmitPayments",
+      "SubmitInstructions");
 
   /** The HTTP path templates and gRPC methods that this role adds. */
   private final ImmutableSet<String> operations;

@@ -52,8 +52,11 @@ public final class Admission {
     service = null;
   }
 
-  /** Returns an empty share of the same bound, for a request that has not arrived completely. */
-  public Quota.Lease createUploadLease() {
+  /**
+   * Returns an empty share of the same bound, for a request that has not arrived completely, or for
+   * a large answer.
+   */
+  public Quota.Lease createLease() {
     return requestBytes.acquireLease(0);
   }
 

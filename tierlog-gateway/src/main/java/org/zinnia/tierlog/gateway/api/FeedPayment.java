@@ -13,6 +13,7 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -44,28 +45,34 @@ public record FeedPayment(
   static FeedPayment fromExecuted(
       ExecutedPayment executed, MessageCipher cipher, @Nullable Participants participants) {
     LogEntry entry = executed.entry();
-    Transfer transfer = executed.transfer();
-    Payment payment =
-        GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
+
+    Optional<GatewayRecord> parsed = GatewayRecord.parse(entry.instruction());
+    Payment payment = parsed.map(GatewayRecord::payment).orElse(null);
+    Transfer transfer = payment == null ? executed.transfer() : payment.transfer();
+    CurrencyCode currency = payment == null ? null : payment.currency();
     Optional<Bytes> attachment =
         payment == null ? Optional.of(transfer.attachment()) : cipher.readAttachment(payment);
     return new FeedPayment(
         entry.index(),
         entry.id(),
-        payment == null ? null : payment.idempotencyKey(),
+        parsed.map(GatewayRecord::findKey).orElse(null),
         transfer.payer(),
         transfer.payee(),
         transfer.amount(),
         attachment.orElse(Bytes.EMPTY),
         attachment
-            .map(bytes -> MessageCheck.checkAttachment(transfer, bytes, participants))
+            .map(bytes -> MessageCheck.checkAttachment(transfer, currency, bytes, participants))
             .orElse(MessageCheck.UNREADABLE),
-        transfer.expiresAtMs() == Transfer.NO_EXPIRY
-            ? null
-            : Instant.ofEpochMilli(Math.min(transfer.expiresAtMs(), MAX_TIME_MS)),
+        convertExpiry(transfer.expiresAtMs()),
         executed.outcome(),
         Instant.ofEpochMilli(executed.timestampMs()),
         executed.leg() == null ? null : executed.leg().index(),
         executed.leg() == null ? null : executed.leg().currency().toString());
+  }
+
+  static @Nullable Instant convertExpiry(long expiresAtMs) {
+    return expiresAtMs == Transfer.NO_EXPIRY
+        ? null
+        : Instant.ofEpochMilli(Math.min(expiresAtMs, MAX_TIME_MS));
   }
 }

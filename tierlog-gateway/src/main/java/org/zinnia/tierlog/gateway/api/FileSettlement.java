@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.api;
 
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
+import com.google.common.collect.Maps;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.time.Duration;
@@ -11,11 +12,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
@@ -117,7 +120,10 @@ public final class FileSettlement {
     }
   }
 
-  /** A transaction becomes a plain transfer, which moves the ledger's default currency. */
+  /**
+   * A transaction in the file's first currency becomes a plain transfer, which moves the ledger's
+   * default currency.
+   */
   private void checkCurrency() {
     String currency = configurationSupplier.get().application().settings().get("default_currency");
     if (currency != null && !currency.equalsIgnoreCase(participants.currency())) {
@@ -169,7 +175,15 @@ public final class FileSettlement {
 
   /** Makes each rejection final, and reads the outcomes. */
   private StatusReport createReport(
-      PaymentFile file, Map<String, SubmitResult> resultsByKey, long deadlineNs) {
+      PaymentFile submittedFile, Map<String, SubmitResult> resultsByKey, long deadlineNs) {
+    Set<String> refusedKeys =
+        Set.copyOf(
+            Maps.filterValues(
+                    resultsByKey,
+                    result -> result.status() == SubmitResult.Status.WRONG_APPLICATION)
+                .keySet());
+    resultsByKey.keySet().removeAll(refusedKeys);
+    PaymentFile file = submittedFile.rejectForApplication(refusedKeys);
     Map<Integer, SubmitResult> results = new HashMap<>();
     List<FileTransaction> rejected = new ArrayList<>();
     for (FileTransaction transaction : file.transactions()) {
@@ -245,9 +259,10 @@ public final class FileSettlement {
       }
     }
     Map<Long, Outcome> outcomes = new HashMap<>();
-    List<Outcome> values = awaitResult(client.getOutcomes(indexes), deadlineNs);
+    // No jar executes a payment, so each code is the ledger's or wrong_application.
+    List<OutcomeCode> values = awaitResult(client.getOutcomeCodes(indexes), deadlineNs);
     for (int i = 0; i < indexes.size(); i++) {
-      outcomes.put(indexes.get(i), values.get(i));
+      outcomes.put(indexes.get(i), Outcome.fromCode((byte) values.get(i).code()));
     }
     return outcomes;
   }

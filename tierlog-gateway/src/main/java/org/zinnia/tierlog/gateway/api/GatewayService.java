@@ -4,14 +4,18 @@ import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.StatementReader;
@@ -20,6 +24,8 @@ import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -32,7 +38,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
-import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** The operations of a gateway that has recovered its keys. Thread-safe. */
 public final class GatewayService {
@@ -70,6 +75,7 @@ public final class GatewayService {
   private final @Nullable FileSettlement files;
   private final Duration timeout;
   private final LogFeeds feeds;
+  private final ApplicationReads application;
 
   /** {@code timeout} limits each request, and the wait for each page of a feed. */
   public GatewayService(
@@ -107,6 +113,9 @@ public final class GatewayService {
                 new FreshCheckpoints(floorRefreshes),
                 timeout);
     this.timeout = timeout;
+    this.application =
+        new ApplicationReads(
+            client, identity, new FreshCheckpoints(floorRefreshes), reads, timeout);
     this.feeds = new LogFeeds(identity, cipher, participants, client, termGuard, timeout);
   }
 
@@ -129,6 +138,10 @@ public final class GatewayService {
     return feeds;
   }
 
+  public ApplicationReads getApplication() {
+    return application;
+  }
+
   public FileSettlement getFileSettlement() {
     if (files == null) {
       throw new IllegalArgumentException(
@@ -137,8 +150,9 @@ public final class GatewayService {
     return files;
   }
 
-  /** Returns one result for each payment. If any is invalid, or on overload, none is submitted. */
-  public List<SubmitResult> submitPayments(Caller caller, List<Payment> payments) {
+  /** Returns one answer for each payment. If any is invalid, or on overload, none is submitted. */
+  public List<SubmitAnswer> submitPayments(
+      Caller caller, List<Payment> payments, boolean waitsForOutcomes) {
     Checks.checkRange("number of payments", payments.size(), 1, MAX_PAYMENTS_PER_REQUEST);
     for (Payment payment : payments) {
       Checks.checkArgument(
@@ -148,15 +162,71 @@ public final class GatewayService {
           payment.idempotencyKey(),
           member);
     }
-    try (Quota.Lease _ = requestKeys.acquireLease(payments.size())) {
+    return submitRecords(caller, payments, waitsForOutcomes);
+  }
+
+  /** Like {@link #submitPayments}. */
+  public List<SubmitAnswer> submitInstructions(
+      Caller caller, List<KeyedInstruction> instructions, boolean waitsForOutcomes) {
+    Checks.checkRange("number of instructions", instructions.size(), 1, MAX_PAYMENTS_PER_REQUEST);
+    return submitRecords(caller, instructions, waitsForOutcomes);
+  }
+
+  private List<SubmitAnswer> submitRecords(
+      Caller caller, List<? extends KeyedRecord> records, boolean waitsForOutcomes) {
+    try (Quota.Lease _ = requestKeys.acquireLease(records.size())) {
       caller.checkRole();
       long deadlineNs = createDeadlineNs();
-      return audit.runSubmission(
-          caller,
-          payments,
-          deadlineNs,
-          () -> termGuard.runInOneTerm(() -> router.submitPayments(payments, deadlineNs)));
+      Runnable termCheck = termGuard.createTermCheck();
+      List<SubmitResult> results =
+          audit.runSubmission(
+              caller,
+              records,
+              deadlineNs,
+              () -> termGuard.runInOneTerm(() -> router.submitPayments(records, deadlineNs)));
+      if (!waitsForOutcomes) {
+        return results.stream().map(result -> new SubmitAnswer(result, null)).toList();
+      }
+      Map<Long, OutcomeCode> outcomes = new HashMap<>();
+      List<Long> indexes =
+          results.stream().filter(SubmitResult::isInLog).map(SubmitResult::index).toList();
+      ApiException.runAfterSubmission(
+          () -> outcomes.putAll(readRetainedOutcomes(indexes, deadlineNs)));
+      termCheck.run();
+      return results.stream()
+          .map(
+              result ->
+                  new SubmitAnswer(result, result.isInLog() ? outcomes.get(result.index()) : null))
+          .toList();
     }
+  }
+
+  /** Returns the outcomes by index, without those below the retention horizon. */
+  private Map<Long, OutcomeCode> readRetainedOutcomes(List<Long> indexes, long deadlineNs) {
+    return reads.runRead(indexes.size(), () -> fetchRetainedOutcomes(indexes), deadlineNs);
+  }
+
+  private CompletableFuture<Map<Long, OutcomeCode>> fetchRetainedOutcomes(List<Long> indexes) {
+    return client
+        .getOutcomeCodes(indexes)
+        .thenApply(
+            codes -> {
+              Map<Long, OutcomeCode> outcomes = new HashMap<>();
+              for (int i = 0; i < indexes.size(); i++) {
+                outcomes.put(indexes.get(i), codes.get(i));
+              }
+              return outcomes;
+            })
+        .exceptionallyCompose(
+            failure ->
+                PrunedHistoryException.findIn(failure)
+                    .map(
+                        pruned ->
+                            fetchRetainedOutcomes(
+                                indexes.stream()
+                                    .filter(index -> index >= pruned.getFirstIndex())
+                                    .toList()))
+                    .orElseGet(() -> CompletableFuture.failedFuture(failure)));
   }
 
   public PaymentState getPayment(String key) {
@@ -170,7 +240,7 @@ public final class GatewayService {
         key,
         saved.id(),
         saved.index(),
-        reads.runRead(1, () -> client.getOutcome(saved.index()), deadlineNs));
+        reads.runRead(1, () -> client.getOutcomeCode(saved.index()), deadlineNs));
   }
 
   public PaymentStates getPayments(List<String> keys) {
@@ -187,27 +257,24 @@ public final class GatewayService {
         Instant.ofEpochMilli(awaitResult(floorRefreshes.requestRead(), deadlineNs).timestampMs());
     FoundPayments found = router.lookUpKeys(keys, deadlineNs);
     Map<String, SavedPayment> payments = found.payments();
-    List<String> knownKeys = keys.stream().filter(payments::containsKey).toList();
-    List<SavedPayment> saved = knownKeys.stream().map(payments::get).toList();
-    List<Outcome> outcomes =
-        reads.runRead(
-            saved.size(),
-            () -> client.getOutcomes(saved.stream().map(SavedPayment::index).toList()),
-            deadlineNs);
-    List<PaymentState> states =
-        IntStream.range(0, saved.size())
-            .mapToObj(
-                i ->
-                    new PaymentState(
-                        knownKeys.get(i), saved.get(i).id(), saved.get(i).index(), outcomes.get(i)))
-            .toList();
-    return new PaymentStates(
-        states,
-        keys.stream()
-            .filter(key -> !payments.containsKey(key) && !found.isOutcomeUnknown(key))
-            .toList(),
-        keys.stream().filter(found::isOutcomeUnknown).toList(),
-        asOf);
+    Map<Long, OutcomeCode> outcomes =
+        readRetainedOutcomes(
+            payments.values().stream().map(SavedPayment::index).toList(), deadlineNs);
+    List<PaymentState> states = new ArrayList<>();
+    List<String> unknownKeys = new ArrayList<>();
+    List<String> outcomeUnknownKeys = new ArrayList<>();
+    for (String key : keys) {
+      SavedPayment saved = payments.get(key);
+      OutcomeCode outcome = saved == null ? null : outcomes.get(saved.index());
+      if (saved != null && outcome != null) {
+        states.add(new PaymentState(key, saved.id(), saved.index(), outcome));
+      } else if (saved != null || found.isOutcomeUnknown(key)) {
+        outcomeUnknownKeys.add(key);
+      } else {
+        unknownKeys.add(key);
+      }
+    }
+    return new PaymentStates(states, unknownKeys, outcomeUnknownKeys, asOf);
   }
 
   /**

@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.gateway.access.Caller;
+import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
+import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import tools.jackson.databind.json.JsonMapper;
@@ -38,7 +40,7 @@ final class PaymentAudit {
   /** Runs {@code submission}, which submits {@code payments}, and returns its results. */
   List<SubmitResult> runSubmission(
       Caller caller,
-      List<Payment> payments,
+      List<? extends KeyedRecord> payments,
       long deadlineNs,
       Supplier<List<SubmitResult>> submission) {
     ObjectNode header =
@@ -48,16 +50,7 @@ final class PaymentAudit {
             .put("address", NetUtil.toSocketAddressString(caller.getAddress()))
             .put("submission", SUBMISSION_COUNT.incrementAndGet());
     List<String> requestLines =
-        formatEvent(
-            "payments requested",
-            header,
-            payments,
-            (fields, payment) ->
-                fields
-                    .put("key", payment.idempotencyKey())
-                    .put("from", payment.transfer().payer().toString())
-                    .put("to", payment.transfer().payee().toString())
-                    .put("amount", payment.transfer().amount()));
+        formatEvent("payments requested", header, payments, PaymentAudit::addRequestFields);
     log.writeLines(requestLines, deadlineNs);
     List<SubmitResult> results = submission.get();
     // The ordered log has the results too, so a response does not wait for these lines.
@@ -72,6 +65,24 @@ final class PaymentAudit {
                     .put("index", result.status().isRefusal() ? null : result.index()))
         .forEach(line -> LOGGER.log(Logger.Level.INFO, line));
     return results;
+  }
+
+  private static void addRequestFields(ObjectNode fields, KeyedRecord keyed) {
+    fields.put("key", keyed.idempotencyKey());
+    if (keyed instanceof Payment payment) {
+      fields
+          .put("from", payment.transfer().payer().toString())
+          .put("to", payment.transfer().payee().toString())
+          .put("amount", payment.transfer().amount());
+      if (payment.currency() != null) {
+        fields.put("currency", payment.currency().toString());
+      }
+    } else if (keyed instanceof KeyedInstruction instruction) {
+      // The fields of one instruction may exceed a line.
+      fields
+          .put("type", instruction.instruction().getClass().getSimpleName())
+          .put("digest", instruction.computeDigest().toHex());
+    }
   }
 
   private static <T> List<String> formatEvent(

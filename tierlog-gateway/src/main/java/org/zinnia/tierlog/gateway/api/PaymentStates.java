@@ -7,7 +7,8 @@ import java.util.List;
  * The states of many keys.
  *
  * @param unknownKeys those without a payment in any block before {@code asOf}
- * @param outcomeUnknownKeys those that are dated before the cutoff, and so may have a payment
+ * @param outcomeUnknownKeys those that may have a payment which the gateway has forgotten, or whose
+ *     outcome is pruned
  */
 public record PaymentStates(
     List<PaymentState> payments,

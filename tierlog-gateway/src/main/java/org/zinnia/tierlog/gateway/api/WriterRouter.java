@@ -17,7 +17,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
-import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -47,7 +46,7 @@ public final class WriterRouter {
   }
 
   /** Fails as {@code INVALID} or {@code OVERLOADED} only if it has submitted nothing. */
-  public List<SubmitResult> submitPayments(List<Payment> payments, long deadlineNs) {
+  public List<SubmitResult> submitPayments(List<? extends KeyedRecord> payments, long deadlineNs) {
 
     Submission submission = new Submission(payments.size(), () -> payments, deadlineNs);
     List<SubmitResult> results = submission.fetchResults();
@@ -74,7 +73,7 @@ public final class WriterRouter {
     List<SubmitResult> results = submission.fetchResults();
     metrics.recordResults(results);
     for (SubmitResult result : results) {
-      if (result.status().isRefusal()) {
+      if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
         throw ApiException.createOutcomeUnknown(result.idempotencyKey());
       }
     }

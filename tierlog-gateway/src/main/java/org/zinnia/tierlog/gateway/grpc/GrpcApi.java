@@ -11,17 +11,22 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.zinnia.tierlog.client.ProvenQuery;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
+import org.zinnia.tierlog.gateway.api.ApplicationReads;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
+import org.zinnia.tierlog.gateway.api.Quota;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
 import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
+import org.zinnia.tierlog.gateway.v1.GetApplicationRequest;
+import org.zinnia.tierlog.gateway.v1.GetApplicationResponse;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
@@ -30,10 +35,19 @@ import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
 import org.zinnia.tierlog.gateway.v1.GetReceiptResponse;
+import org.zinnia.tierlog.gateway.v1.GetReservationRequest;
+import org.zinnia.tierlog.gateway.v1.GetReservationResponse;
 import org.zinnia.tierlog.gateway.v1.GetStatementRequest;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
+import org.zinnia.tierlog.gateway.v1.ProveRowsResponse;
+import org.zinnia.tierlog.gateway.v1.QueryRowsRequest;
+import org.zinnia.tierlog.gateway.v1.QueryRowsResponse;
+import org.zinnia.tierlog.gateway.v1.ReadEventsRequest;
+import org.zinnia.tierlog.gateway.v1.ReadEventsResponse;
+import org.zinnia.tierlog.gateway.v1.SubmitInstructionsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 
 /** Maps each gRPC method to an operation of {@link GatewayService}. */
@@ -54,7 +68,114 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         service ->
             Messages.encodeResults(
                 service.submitPayments(
-                    CallerInterceptor.CALLER.get(), Messages.decodePayments(request))));
+                    CallerInterceptor.CALLER.get(),
+                    Messages.decodePayments(request),
+                    request.getWaitForOutcomes())));
+  }
+
+  @Override
+  public void submitInstructions(
+      SubmitInstructionsRequest request, StreamObserver<SubmitPaymentsResponse> responses) {
+    answerUnary(
+        GatewayGrpc.getSubmitInstructionsMethod(),
+        request,
+        responses,
+        service ->
+            Messages.encodeResults(
+                service.submitInstructions(
+                    CallerInterceptor.CALLER.get(),
+                    ApplicationMessages.decodeInstructions(request),
+                    request.getWaitForOutcomes())));
+  }
+
+  @Override
+  public void getReservation(
+      GetReservationRequest request, StreamObserver<GetReservationResponse> responses) {
+    answerUnary(
+        GatewayGrpc.getGetReservationMethod(),
+        request,
+        responses,
+        service ->
+            ApplicationMessages.encodeReservation(
+                service.getApplication().getReservation(request.getReservationId())));
+  }
+
+  @Override
+  public void getApplication(
+      GetApplicationRequest request, StreamObserver<GetApplicationResponse> responses) {
+    answerUnary(
+        GatewayGrpc.getGetApplicationMethod(),
+        request,
+        responses,
+        service ->
+            ApplicationMessages.encodeDescription(service.getApplication().describeApplication()));
+  }
+
+  @Override
+  public void queryRows(QueryRowsRequest request, StreamObserver<QueryRowsResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getQueryRowsMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            runQuery(
+                service,
+                request,
+                proven ->
+                    ResponseSplitter.splitMessage(
+                            ApplicationMessages.encodeRows(proven.answer()),
+                            QueryRowsResponse.class)
+                        .forEach(sink)));
+  }
+
+  @Override
+  public void proveRows(QueryRowsRequest request, StreamObserver<ProveRowsResponse> responses) {
+    runCall(
+        GatewayGrpc.getProveRowsMethod(),
+        request,
+        responses,
+        service ->
+            runQuery(
+                service,
+                request,
+                proven ->
+                    responses.onNext(
+                        ProveRowsResponse.newBuilder()
+                            .setProofJson(proven.file().formatJson())
+                            .build())));
+  }
+
+  private void runQuery(
+      GatewayService service, QueryRowsRequest request, Consumer<ProvenQuery> sink) {
+    try (Quota.Lease lease = admission.createLease()) {
+      sink.accept(
+          service
+              .getApplication()
+              .queryRows(
+                  request.getTable(),
+                  Bytes.wrap(request.getFirstKey().toByteArray()),
+                  Bytes.wrap(request.getLastKey().toByteArray()),
+                  lease::acquireMore));
+    }
+  }
+
+  @Override
+  public void readEvents(ReadEventsRequest request, StreamObserver<ReadEventsResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getReadEventsMethod(),
+        request,
+        responses,
+        (service, sink) -> {
+          try (Quota.Lease lease = admission.createLease()) {
+            ApplicationReads.Events page =
+                service
+                    .getApplication()
+                    .readEvents(request.getMember(), request.getFirstBatch(), lease::acquireMore);
+            ResponseSplitter.splitMessage(
+                    ApplicationMessages.encodeEvents(page), ReadEventsResponse.class)
+                .forEach(sink);
+          }
+        });
   }
 
   @Override

@@ -3,18 +3,23 @@ package org.zinnia.tierlog.gateway.grpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.AccountStatement;
 import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.gateway.api.AccountBalance;
 import org.zinnia.tierlog.gateway.api.FeedPayment;
+import org.zinnia.tierlog.gateway.api.Fields;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.MemberStatement;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
 import org.zinnia.tierlog.gateway.api.PaymentState;
 import org.zinnia.tierlog.gateway.api.PaymentStates;
+import org.zinnia.tierlog.gateway.api.SubmitAnswer;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
@@ -34,28 +39,35 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Converts between the gateway's records and their protobuf messages. */
 final class Messages {
+  private static final Map<OutcomeCode, Outcome> LEDGER_OUTCOMES =
+      Stream.of(org.zinnia.tierlog.protocol.ledger.Outcome.values())
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  outcome -> outcome.toOutcomeCode(),
+                  outcome -> Outcome.valueOf("OUTCOME_" + outcome)));
+
   private Messages() {}
 
   static List<Payment> decodePayments(SubmitPaymentsRequest request) {
-    return IntStream.range(0, request.getPaymentsCount())
-        .mapToObj(
-            position -> {
-              var message = request.getPayments(position);
-              return new PaymentFields(
-                      message.getIdempotencyKey(),
-                      message.getFrom(),
-                      message.getTo(),
-                      message.getAmount(),
-                      Bytes.wrap(message.getAttachment().toByteArray()),
-                      message.hasExpiresAt() ? message.getExpiresAt() : null)
-                  .toPaymentAt(position);
-            })
-        .toList();
+    return Fields.parseElements(
+        "payments",
+        request.getPaymentsList(),
+        message ->
+            new PaymentFields(
+                    message.getIdempotencyKey(),
+                    message.getFrom(),
+                    message.getTo(),
+                    message.getAmount(),
+                    message.hasCurrency() ? message.getCurrency() : null,
+                    Bytes.wrap(message.getAttachment().toByteArray()),
+                    message.hasExpiresAt() ? message.getExpiresAt() : null)
+                .toPayment());
   }
 
-  static SubmitPaymentsResponse encodeResults(List<SubmitResult> results) {
+  static SubmitPaymentsResponse encodeResults(List<SubmitAnswer> answers) {
     SubmitPaymentsResponse.Builder response = SubmitPaymentsResponse.newBuilder();
-    for (SubmitResult result : results) {
+    for (SubmitAnswer answer : answers) {
+      SubmitResult result = answer.result();
       var message =
           response
               .addResultsBuilder()
@@ -63,6 +75,9 @@ final class Messages {
               .setStatus(SubmitStatus.valueOf("SUBMIT_STATUS_" + result.status()));
       if (result.id() != null) {
         message.setId(result.id().toString()).setIndex(result.index());
+      }
+      if (answer.outcome() != null) {
+        message.setOutcome(encodeOutcome(answer.outcome())).setOutcomeName(answer.outcome().name());
       }
     }
     return response.build();
@@ -73,8 +88,13 @@ final class Messages {
         .setIdempotencyKey(state.idempotencyKey())
         .setId(state.id().toString())
         .setIndex(state.index())
-        .setOutcome(Outcome.valueOf("OUTCOME_" + state.outcome()))
+        .setOutcome(encodeOutcome(state.outcome()))
+        .setOutcomeName(state.outcome().name())
         .build();
+  }
+
+  private static Outcome encodeOutcome(OutcomeCode outcome) {
+    return LEDGER_OUTCOMES.getOrDefault(outcome, Outcome.OUTCOME_UNSPECIFIED);
   }
 
   static GetPaymentsResponse encodeStates(PaymentStates states) {
@@ -176,7 +196,7 @@ final class Messages {
     return response.setNextIndex(page.nextIndex()).build();
   }
 
-  private static ByteString wrapBytes(Bytes bytes) {
+  static ByteString wrapBytes(Bytes bytes) {
     return UnsafeByteOperations.unsafeWrap(bytes.asByteBuffer());
   }
 }

@@ -35,7 +35,7 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
 
   @Override
   public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
-    return new Upload(admission.createUploadLease());
+    return new Upload(admission.createLease());
   }
 
   @Override

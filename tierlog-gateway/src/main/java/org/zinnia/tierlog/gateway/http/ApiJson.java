@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.http;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -53,6 +54,7 @@ final class ApiJson {
               new SimpleModule()
                   .addSerializer(AccountId.class, ToStringSerializer.instance)
                   .addSerializer(InstructionId.class, ToStringSerializer.instance)
+                  .addSerializer(OutcomeCode.class, new OutcomeSerializer())
                   .addSerializer(Bytes.class, new BytesSerializer())
                   .addDeserializer(Bytes.class, new BytesDeserializer()))
           .build();
@@ -96,6 +98,14 @@ final class ApiJson {
                     : "." + step.getPropertyName())
         .collect(Collectors.joining())
         .replaceFirst("^\\.", "field ");
+  }
+
+  private static final class OutcomeSerializer extends ValueSerializer<OutcomeCode> {
+    @Override
+    public void serialize(
+        OutcomeCode value, JsonGenerator generator, SerializationContext context) {
+      generator.writeString(value.name());
+    }
   }
 
   private static final class BytesSerializer extends ValueSerializer<Bytes> {

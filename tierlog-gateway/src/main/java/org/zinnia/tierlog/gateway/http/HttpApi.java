@@ -2,7 +2,6 @@ package org.zinnia.tierlog.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.net.UrlEscapers;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,26 +13,19 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Response;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Times;
 import org.zinnia.tierlog.gateway.access.Caller;
-import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.LogFeeds.PaymentFilter;
-import org.zinnia.tierlog.gateway.api.PaymentFields;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
-import org.zinnia.tierlog.gateway.payment.DatedKeys;
-import org.zinnia.tierlog.gateway.payment.Payment;
-import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -61,19 +53,7 @@ record HttpApi(
     }
   }
 
-  record PaymentBody(
-      @Nullable String from,
-      @Nullable String to,
-      @Nullable Long amount,
-      @Nullable Bytes attachment,
-      @Nullable String expiresAt) {}
-
   record KeysBody(@Nullable List<String> idempotencyKeys) {}
-
-  /** A result without an identifier and an index. */
-  record RefusalBody(String idempotencyKey, SubmitResult.Status status) {}
-
-  record BatchBody(@Nullable List<@Nullable PaymentFields> payments) {}
 
   static final String STATUS_PATH = "/v1/status";
 
@@ -90,12 +70,49 @@ record HttpApi(
   /** The first match is taken. */
   static final List<Route> ROUTES =
       List.of(
-          new Route("POST", "/v1/payments", HttpApi::submitPayment),
-          new Route("POST", "/v1/payment-batches", HttpApi::submitBatch),
+          new Route(
+              "POST", "/v1/payments", api -> new SubmitApi(api).submitPayment(), SubmitApi.WAIT),
+          new Route(
+              "POST",
+              "/v1/payment-batches",
+              api -> new SubmitApi(api).submitPaymentBatch(),
+              SubmitApi.WAIT),
+          new Route(
+              "POST",
+              "/v1/instructions",
+              api -> new SubmitApi(api).submitInstruction(),
+              SubmitApi.WAIT),
+          new Route(
+              "POST",
+              "/v1/instruction-batches",
+              api -> new SubmitApi(api).submitInstructionBatch(),
+              SubmitApi.WAIT),
           new Route("POST", "/v1/iso20022", HttpApi::settleFile, EXPIRES_AT),
           new Route("POST", "/v1/payment-states", HttpApi::getPayments),
           new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt, PROVE),
           new Route("GET", "/v1/payments/{key}", HttpApi::getPayment),
+          new Route("GET", "/v1/instructions/{key}/receipt", HttpApi::getReceipt, PROVE),
+          new Route("GET", "/v1/instructions/{key}", HttpApi::getPayment),
+          new Route(
+              "GET", "/v1/reservations/{id}", api -> new ApplicationApi(api).getReservation()),
+          new Route("GET", "/v1/application", api -> new ApplicationApi(api).describeApplication()),
+          new Route(
+              "GET",
+              "/v1/tables/{table}/rows",
+              api -> new ApplicationApi(api).queryRows(),
+              ApplicationApi.FIRST_KEY,
+              ApplicationApi.LAST_KEY),
+          new Route(
+              "GET",
+              "/v1/tables/{table}/proof",
+              api -> new ApplicationApi(api).proveRows(),
+              ApplicationApi.FIRST_KEY,
+              ApplicationApi.LAST_KEY),
+          new Route(
+              "GET",
+              "/v1/members/{member}/events",
+              api -> new ApplicationApi(api).readEvents(api.parseMember()),
+              ApplicationApi.FIRST_BATCH),
           new Route("GET", "/v1/accounts/{account}/balance", HttpApi::getBalance),
           new Route("GET", "/v1/log", HttpApi::followLog, FIRST_INDEX, END_INDEX),
           new Route(
@@ -121,55 +138,6 @@ record HttpApi(
           new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
           new Route("GET", STATUS_PATH, HttpApi::getStatus),
           new Route("GET", "/openapi.yaml", HttpApi::getDescription));
-
-  private void submitPayment() {
-    String key = exchange.getIdempotencyKey();
-    PaymentBody body = exchange.readJson(PaymentBody.class, chargeBytes);
-    Payment payment =
-        new PaymentFields(
-                key, body.from(), body.to(), body.amount(), body.attachment(), body.expiresAt())
-            .toPayment();
-    SubmitResult result = service.submitPayments(caller, List.of(payment)).getFirst();
-    if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
-      throw ApiException.createOutcomeUnknown(key);
-    }
-    Checks.checkArgument(
-        result.status() != SubmitResult.Status.FUTURE_KEY,
-        "the key %s is a UUIDv7 whose time is over %d minutes in the future; check the caller's clock",
-        key,
-        DatedKeys.MAX_CLOCK_SKEW.toMinutes());
-    if (result.status() == SubmitResult.Status.CONFLICT) {
-      throw new Problem(
-          HttpStatus.CONFLICT_409,
-          "key " + key + " belongs to another payment, at index " + result.index());
-    }
-    exchange
-        .response()
-        .getHeaders()
-        .put(
-            HttpHeader.LOCATION, "/v1/payments/" + UrlEscapers.urlPathSegmentEscaper().escape(key));
-    boolean isNew = result.status() == SubmitResult.Status.SAVED;
-    exchange.sendJson(isNew ? HttpStatus.CREATED_201 : HttpStatus.OK_200, result);
-  }
-
-  private void submitBatch() {
-    List<@Nullable PaymentFields> fields =
-        Objects.requireNonNullElse(
-            exchange.readJson(BatchBody.class, chargeBytes).payments(), List.of());
-    Checks.checkArgument(
-        fields.stream().allMatch(Objects::nonNull), "field payments contains null");
-    List<Payment> payments =
-        IntStream.range(0, fields.size()).mapToObj(i -> fields.get(i).toPaymentAt(i)).toList();
-    List<Object> results =
-        service.submitPayments(caller, payments).stream().map(HttpApi::createResultBody).toList();
-    exchange.sendJson(HttpStatus.OK_200, Map.of("results", results));
-  }
-
-  private static Object createResultBody(SubmitResult result) {
-    return result.status().isRefusal()
-        ? new RefusalBody(result.idempotencyKey(), result.status())
-        : result;
-  }
 
   private void settleFile() {
     InputStream body = exchange.openBody(List.of(XML_TYPE, "text/xml"), PaymentFile.MAX_FILE_BYTES);

@@ -11,6 +11,7 @@ import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Whether an attachment is its transfer's pacs.008. A payer can attach, and encrypt, anything. */
@@ -34,14 +35,34 @@ public enum MessageCheck {
 
   private static final int MAX_CHECKED_CHARS = 4 << 20;
 
-  /** Compares {@code transfer} with its decrypted {@code attachment}. */
+  /**
+   * Compares {@code transfer} with its decrypted {@code attachment}. {@code currency} is null for a
+   * plain transfer.
+   */
   public static MessageCheck checkAttachment(
-      Transfer transfer, Bytes attachment, @Nullable Participants participants) {
+      Transfer transfer,
+      @Nullable CurrencyCode currency,
+      Bytes attachment,
+      @Nullable Participants participants) {
     if (!hasPacs008Element(attachment)) {
       return NO_MESSAGE;
     }
     try {
-      return compareMessage(transfer, attachment, participants);
+      if (currency == null) {
+        return compareMessage(
+            transfer,
+            participants == null ? null : participants.currency(),
+            attachment,
+            participants);
+      }
+      String code = currency.toString();
+      return compareMessage(
+          transfer,
+          code,
+          attachment,
+          participants != null && participants.listCurrencies().contains(code)
+              ? participants.selectCurrency(code)
+              : null);
     } catch (IllegalArgumentException | XMLStreamException _) {
       return DISAGREES;
     }
@@ -67,7 +88,10 @@ public enum MessageCheck {
   }
 
   private static MessageCheck compareMessage(
-      Transfer transfer, Bytes attachment, @Nullable Participants participants)
+      Transfer transfer,
+      @Nullable String expectedCurrency,
+      Bytes attachment,
+      @Nullable Participants participants)
       throws XMLStreamException {
     Pacs008Reader reader = StoredMessage.createReader(attachment);
     String headerXml = reader.readGroupHeader(true);
@@ -75,7 +99,7 @@ public enum MessageCheck {
         Math.min(MAX_CHECKED_CHARS, (long) MAX_EXPANSION * attachment.getLength());
     ParsedElement header = ParsedElement.parseXml(headerXml);
     GroupTotals totals = new GroupTotals(header);
-    String currency = participants == null ? null : participants.currency();
+    String currency = expectedCurrency;
     boolean isConfirmed = reader.hasSupportedVersion() && header.error() == null;
     for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
       remainingChars -= headerXml.length() + xml.length();

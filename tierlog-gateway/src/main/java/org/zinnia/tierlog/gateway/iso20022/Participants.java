@@ -1,12 +1,18 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Ascii;
 import java.util.Collections;
 import java.util.Currency;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.JsonFormat;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -14,10 +20,14 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 /**
  * How ISO 20022 messages map to the ledger.
  *
- * @param currency the ISO 4217 code of the ledger's one currency
+ * @param currency the ISO 4217 code of the ledger's default currency
  * @param accounts each bank's settlement account, by BIC or member id, such as {@code CHSIC:200000}
+ * @param otherCurrencies the same for each further currency
  */
-public record Participants(String currency, Map<String, String> accounts) {
+public record Participants(
+    String currency,
+    Map<String, String> accounts,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<Participants> otherCurrencies) {
   public static final JsonFormat<Participants> FORMAT =
       new JsonFormat<>("participants file", Participants.class, 1, 16 << 20);
 
@@ -41,6 +51,48 @@ public record Participants(String currency, Map<String, String> accounts) {
                 "accounts lists %s twice",
                 agent));
     accounts = Collections.unmodifiableMap(normalized);
+    otherCurrencies = List.copyOf(otherCurrencies);
+    Set<String> currencies = new HashSet<>(Set.of(currency));
+    for (Participants other : otherCurrencies) {
+      Checks.checkArgument(
+          currencies.add(other.currency()), "currency %s is listed twice", other.currency());
+      Checks.checkArgument(
+          other.otherCurrencies().isEmpty(),
+          "currency %s has other_currencies, expected them only at the top level",
+          other.currency());
+      for (String agent : other.accounts().keySet()) {
+        String account = normalized.get(agent);
+        Checks.checkArgument(
+            account == null
+                || AccountId.parse(account).member()
+                    == other.findAccount(agent).orElseThrow().member(),
+            "%s has accounts of different members for %s and %s",
+            agent,
+            currency,
+            other.currency());
+      }
+    }
+  }
+
+  /** Creates the participants of a ledger with one currency. */
+  public Participants(String currency, Map<String, String> accounts) {
+    this(currency, accounts, List.of());
+  }
+
+  /**
+   * Returns the participants of {@code code}, or those of the default currency if it is not listed.
+   */
+  Participants selectCurrency(String code) {
+    return otherCurrencies.stream()
+        .filter(other -> other.currency.equalsIgnoreCase(code))
+        .findAny()
+        .orElse(this);
+  }
+
+  List<String> listCurrencies() {
+    return Stream.concat(Stream.of(this), otherCurrencies.stream())
+        .map(Participants::currency)
+        .toList();
   }
 
   Optional<AccountId> findAccount(String agent) {

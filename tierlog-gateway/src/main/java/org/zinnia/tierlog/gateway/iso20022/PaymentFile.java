@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -80,6 +81,25 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
 
   public List<Payment> listPayments() {
     return transactions.stream().map(FileTransaction::payment).filter(Objects::nonNull).toList();
+  }
+
+  /**
+   * Returns the file with the payments under {@code keys} rejected, because a jar has replaced the
+   * ledger.
+   */
+  public PaymentFile rejectForApplication(Set<String> keys) {
+    Rejection rejection =
+        new Rejection(
+            Rejection.Reason.FORBIDDEN, "the cluster runs an application jar, expected the ledger");
+    return new PaymentFile(
+        messageId,
+        transactions.stream()
+            .map(
+                transaction ->
+                    transaction.payment() != null && keys.contains(transaction.key())
+                        ? transaction.withRejection(rejection)
+                        : transaction)
+            .toList());
   }
 
   /** Maps transactions on other threads while the caller's thread reads further ones. */

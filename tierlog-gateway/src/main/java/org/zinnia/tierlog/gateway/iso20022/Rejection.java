@@ -15,6 +15,7 @@ final class Rejection extends Exception {
     INVALID_DATE("DT01"),
     DUPLICATE("AM05"),
     UNKNOWN_ACCOUNT("AC01"),
+    CLOSED_ACCOUNT("AC04"),
     INSUFFICIENT_FUNDS("AM04"),
     EXPIRED("TM01"),
     NARRATIVE("NARR");

@@ -98,6 +98,9 @@ public final class StatusReport {
         switch (outcome) {
           case INSUFFICIENT_FUNDS -> Reason.INSUFFICIENT_FUNDS;
           case UNKNOWN_ACCOUNT -> Reason.UNKNOWN_ACCOUNT;
+          case ACCOUNT_CLOSED -> Reason.CLOSED_ACCOUNT;
+          case CURRENCY_MISMATCH, UNKNOWN_CURRENCY -> Reason.WRONG_CURRENCY;
+          case WRONG_APPLICATION -> Reason.FORBIDDEN;
           case EXPIRED -> Reason.EXPIRED;
           default -> Reason.NARRATIVE;
         };

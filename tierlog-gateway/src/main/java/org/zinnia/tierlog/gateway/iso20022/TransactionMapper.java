@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Turns the transactions of one pacs.008 into payments. Thread-safe. */
@@ -88,7 +89,17 @@ final class TransactionMapper {
           "transaction %d exceeds %d bytes in UTF-8 with its escapes",
           position,
           MAX_TRANSACTION_BYTES);
-      payment = context.cipher().encryptPayment(key, createTransfer(xml, parsed), rejectionId);
+      Participants participants =
+          context.participants().selectCurrency(parsed.getAmount().getCurrency());
+      CurrencyCode currency =
+          participants.currency().equals(context.participants().currency())
+              ? null
+              : CurrencyCode.parse(participants.currency());
+      payment =
+          context
+              .cipher()
+              .encryptPayment(
+                  key, createTransfer(xml, parsed, participants), currency, rejectionId);
     } catch (Rejection e) {
       rejection = e;
     }
@@ -140,21 +151,22 @@ final class TransactionMapper {
     return StatusReport.isValidIdentifier(identifier) ? identifier : null;
   }
 
-  private Transfer createTransfer(String xml, ParsedTransaction parsed) throws Rejection {
+  private Transfer createTransfer(String xml, ParsedTransaction parsed, Participants participants)
+      throws Rejection {
     SettlementTimes times = parsed.getTimes();
     times.checkStarted(Instant.ofEpochMilli(context.logTimeMs()));
-    AccountId payer = parsed.getPayer().resolveAccount(context.participants());
+    AccountId payer = parsed.getPayer().resolveAccount(participants);
     if (payer.member() != context.member()) {
       throw new Rejection(
           Reason.FORBIDDEN,
           "the paying agent has account " + payer + ", expected one of member " + context.member());
     }
-    AccountId payee = parsed.getPayee().resolveAccount(context.participants());
+    AccountId payee = parsed.getPayee().resolveAccount(participants);
     Transfer transfer =
         new Transfer(
             payer,
             payee,
-            convertAmount(parsed.getAmount()),
+            convertAmount(parsed.getAmount(), participants),
             Bytes.encodeUtf8(messagePrefix + xml + MESSAGE_SUFFIX),
             Math.clamp(context.expiresAtMs(), 0, times.computeExpiryMs()));
     if (!context.cipher().canEncryptFor(transfer)) {
@@ -165,12 +177,14 @@ final class TransactionMapper {
     return transfer;
   }
 
-  private long convertAmount(Node amount) throws Rejection {
-    Participants participants = context.participants();
+  private static long convertAmount(Node amount, Participants participants) throws Rejection {
     if (!participants.currency().equalsIgnoreCase(amount.getCurrency())) {
       throw new Rejection(
           Reason.WRONG_CURRENCY,
-          "Ccy is " + amount.getCurrency() + ", expected " + participants.currency());
+          "Ccy is "
+              + amount.getCurrency()
+              + ", expected "
+              + String.join(" or ", participants.listCurrencies()));
     }
     BigDecimal value = amount.parseDecimal();
     int fractionDigits = participants.getFractionDigits();

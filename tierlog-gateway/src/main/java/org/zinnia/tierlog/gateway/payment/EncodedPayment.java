@@ -28,6 +28,13 @@ record EncodedPayment(
                   ? null
                   : RejectionRecord.formatKey(payment.rejectionId()),
               payment.isEncrypted());
+      case KeyedInstruction instruction ->
+          new EncodedPayment(
+              instruction.idempotencyKey(),
+              GatewayRecord.encodeInstruction(instruction, timestampMs),
+              instruction.computeDigest(),
+              null,
+              false);
       case RejectionRecord rejection ->
           new EncodedPayment(
               rejection.idempotencyKey(),

@@ -1,18 +1,24 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
  * An instruction that a gateway wrote. A payment is a transfer whose attachment starts with the
- * envelope and the key. Any other record starts with the envelope, so the ledger ignores it.
+ * envelope and the key. A {@link KeyedInstruction} is followed by them. Any other record starts
+ * with the envelope, so the ledger ignores it.
  *
  * <pre>
  * envelope = "TLG1" | kind (1) | timestamp in ms (8)
@@ -22,9 +28,14 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  *     {@link Kind#CUTOFF}
  * @param payment present exactly if {@code kind} is {@link Kind#PAYMENT} or {@link Kind#MESSAGE}
  * @param rejection present exactly if {@code kind} is {@link Kind#REJECTION}
+ * @param instruction present exactly if {@code kind} is {@link Kind#INSTRUCTION}
  */
 public record GatewayRecord(
-    Kind kind, long timestampMs, @Nullable Payment payment, @Nullable RejectionRecord rejection) {
+    Kind kind,
+    long timestampMs,
+    @Nullable Payment payment,
+    @Nullable RejectionRecord rejection,
+    @Nullable KeyedInstruction instruction) {
   private static final Bytes MAGIC = Bytes.encodeUtf8("TLG1");
 
   private static final int ENVELOPE_BYTES = 13;
@@ -37,6 +48,8 @@ public record GatewayRecord(
     PAYMENT('P'),
     /** A payment whose attachment is an encrypted pacs.008. */
     MESSAGE('M'),
+    /** A {@link KeyedInstruction}. */
+    INSTRUCTION('I'),
     /** A {@link RejectionRecord}. */
     REJECTION('X'),
     /** The member's gateways forget, and refuse, the {@link DatedKeys} below its timestamp. */
@@ -64,7 +77,7 @@ public record GatewayRecord(
         }
       }
       throw new IllegalArgumentException(
-          "record kind is " + code + ", expected P, M, X, T, K, C, F or R");
+          "record kind is " + code + ", expected P, M, I, X, T, K, C, F or R");
     }
   }
 
@@ -76,7 +89,13 @@ public record GatewayRecord(
             .writeString(payment.idempotencyKey())
             .writeFixedBytes(transfer.attachment())
             .toBytes();
-    return transfer.withAttachment(attachment).toBytes();
+    return payment.encodeInstruction(attachment);
+  }
+
+  static Bytes encodeInstruction(KeyedInstruction keyed, long timestampMs) {
+    return writeEnvelope(new Encoder().write(keyed.instruction()), Kind.INSTRUCTION, timestampMs)
+        .writeString(keyed.idempotencyKey())
+        .toBytes();
   }
 
   static Bytes encodeRejection(RejectionRecord rejection, long timestampMs) {
@@ -110,14 +129,15 @@ public record GatewayRecord(
   public static Optional<GatewayRecord> parse(Bytes instruction) {
     try {
       if (hasMagicAt(instruction, 0)) {
-        return Optional.of(decode(instruction, null));
+        return Optional.of(decodeOwnRecord(instruction));
       }
       Transfer header = Transfer.parseHeader(instruction);
       if (header != null && hasMagicAt(instruction, header.getHeaderBytes())) {
         Transfer transfer = Transfer.parse(instruction);
-        return Optional.of(decode(transfer.attachment(), transfer));
+        return Optional.of(decodePayment(transfer, null));
       }
-      return Optional.empty();
+      return Optional.ofNullable(KeyedInstruction.tryParseInstruction(instruction))
+          .map(parsed -> decodeInstruction(parsed, instruction));
     } catch (DecodeException | IllegalArgumentException _) {
       return Optional.empty();
     }
@@ -132,29 +152,76 @@ public record GatewayRecord(
         : Optional.empty();
   }
 
-  private static GatewayRecord decode(Bytes bytes, @Nullable Transfer transfer) {
+  /** Returns the caller's idempotency key, or null if this is one of the gateway's own records. */
+  public @Nullable String findKey() {
+    KeyedRecord keyed = payment != null ? payment : instruction;
+    return keyed == null ? null : keyed.idempotencyKey();
+  }
+
+  private static GatewayRecord decodeOwnRecord(Bytes bytes) {
     Decoder decoder = new Decoder(bytes);
-    decoder.skipBytes(MAGIC.getLength());
-    Kind kind = Kind.fromCode(decoder.readByte());
-    long timestampMs = decoder.readLong();
+    Kind kind = readKind(decoder);
     Checks.checkArgument(
-        (kind == Kind.PAYMENT || kind == Kind.MESSAGE) == (transfer != null),
-        "only a transfer can be of kind PAYMENT or MESSAGE");
-    if (transfer == null) {
-      return new GatewayRecord(
-          kind, timestampMs, null, kind == Kind.REJECTION ? RejectionRecord.decode(decoder) : null);
-    }
-    String key = decoder.readString(Payment.MAX_KEY_LENGTH);
-    Bytes attachment = decoder.readFixedBytes(bytes.getLength() - decoder.getOffset());
+        kind != Kind.PAYMENT && kind != Kind.MESSAGE && kind != Kind.INSTRUCTION,
+        "a record of kind %s must start with an instruction",
+        kind);
     return new GatewayRecord(
         kind,
-        timestampMs,
+        decoder.readLong(),
+        null,
+        kind == Kind.REJECTION ? RejectionRecord.decode(decoder) : null,
+        null);
+  }
+
+  private static GatewayRecord decodePayment(Transfer transfer, @Nullable CurrencyCode currency) {
+    Decoder decoder = new Decoder(transfer.attachment());
+    Kind kind = readKind(decoder);
+    Checks.checkArgument(
+        kind == Kind.PAYMENT || kind == Kind.MESSAGE,
+        "a transfer must be of kind PAYMENT or MESSAGE");
+    long timestampMs = decoder.readLong();
+    String key = decoder.readString(Payment.MAX_KEY_LENGTH);
+    Bytes attachment =
+        decoder.readFixedBytes(transfer.attachment().getLength() - decoder.getOffset());
+    Payment payment =
         new Payment(
             key,
             transfer.withAttachment(attachment),
+            currency,
             kind == Kind.MESSAGE ? Bytes.EMPTY : null,
-            null),
-        null);
+            null);
+    return new GatewayRecord(kind, timestampMs, payment, null, null);
+  }
+
+  /** {@code bytes} start with {@code instruction}. */
+  private static GatewayRecord decodeInstruction(Encodable instruction, Bytes bytes) {
+    int offset = instruction.toBytes().getLength();
+    Bytes attachment = bytes.slice(offset, bytes.getLength() - offset);
+    Decoder decoder = new Decoder(attachment);
+    Kind kind = readKind(decoder);
+    if (kind != Kind.INSTRUCTION
+        && instruction
+            instanceof LedgerInstruction.LinkedTransfers(long expiresAtMs, List<Leg> legs)
+        && legs.size() == 1) {
+      Leg leg = legs.getFirst();
+      return decodePayment(
+          new Transfer(leg.payer(), leg.payee(), leg.amount(), attachment, expiresAtMs),
+          leg.currency());
+    }
+    Checks.checkArgument(kind == Kind.INSTRUCTION, "record kind is %s, expected INSTRUCTION", kind);
+    return new GatewayRecord(
+        kind,
+        decoder.readLong(),
+        null,
+        null,
+        new KeyedInstruction(decoder.readString(Payment.MAX_KEY_LENGTH), instruction));
+  }
+
+  private static Kind readKind(Decoder decoder) {
+    Checks.checkArgument(
+        decoder.readFixedBytes(MAGIC.getLength()).equals(MAGIC),
+        "the envelope must start with TLG1");
+    return Kind.fromCode(decoder.readByte());
   }
 
   private static boolean hasMagicAt(Bytes bytes, int offset) {

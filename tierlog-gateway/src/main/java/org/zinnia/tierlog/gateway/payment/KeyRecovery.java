@@ -191,6 +191,11 @@ final class KeyRecovery {
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), RejectionRecord.DIGEST);
       return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), saved, false));
     }
+    if (parsed != null && parsed.instruction() != null) {
+      SavedPayment saved =
+          new SavedPayment(entry.id(), entry.index(), parsed.instruction().computeDigest());
+      return Optional.of(new KeyTable.Row(parsed.instruction().idempotencyKey(), saved, false));
+    }
     if (parsed == null || parsed.payment() == null) {
       return Optional.empty();
     }

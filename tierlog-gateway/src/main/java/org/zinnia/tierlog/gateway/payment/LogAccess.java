@@ -3,9 +3,11 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
@@ -56,6 +58,9 @@ public interface LogAccess {
 
   /** Returns the latest certified timestamp. No entry that was returned has a later block. */
   long getCertifiedTimeMs();
+
+  /** Returns the hash of the application's jar as of the latest answer, or null for the ledger. */
+  @Nullable Hash findJarSha256();
 
   /** Returns the host's Unix time. */
   long getHostTimeMs();

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Creates and reads payments whose attachment is an encrypted pacs.008. Thread-safe. */
@@ -35,11 +36,13 @@ public final class MessageCipher {
   }
 
   /** The attachment of {@code transfer} is the message. */
-  public Payment encryptPayment(String key, Transfer transfer, @Nullable Bytes rejectionId) {
+  public Payment encryptPayment(
+      String key, Transfer transfer, @Nullable CurrencyCode currency, @Nullable Bytes rejectionId) {
     Bytes ciphertext = cipher.encryptAttachment(transfer, configuration.get());
     return new Payment(
         key,
         transfer.withAttachment(ciphertext),
+        currency,
         digestTransaction(transfer.attachment()),
         rejectionId);
   }
@@ -55,6 +58,7 @@ public final class MessageCipher {
     return encryptPayment(
         payment.idempotencyKey(),
         payment.transfer().withAttachment(changeMessage.apply(message)),
+        payment.currency(),
         payment.rejectionId());
   }
 
@@ -73,7 +77,7 @@ public final class MessageCipher {
       return logged;
     }
     Bytes digest = readAttachment(logged).map(MessageCipher::digestTransaction).orElse(Bytes.EMPTY);
-    return new Payment(logged.idempotencyKey(), logged.transfer(), digest, null);
+    return new Payment(logged.idempotencyKey(), logged.transfer(), logged.currency(), digest, null);
   }
 
   /** Skips the group header, because a transaction may be sent again in another file. */

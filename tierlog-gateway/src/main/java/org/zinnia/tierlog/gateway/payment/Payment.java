@@ -1,15 +1,20 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
  * A caller's transfer, and the key under which it is saved at most once.
  *
+ * @param currency null for a plain transfer, which moves the ledger's default currency
  * @param messageDigest null unless the attachment is an encrypted pacs.008. Then it is the digest
  *     of the transaction, or empty if the message has not been decrypted.
  * @param rejectionId of the {@link RejectionRecord} that would forbid this payment, if there can be
@@ -18,6 +23,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 public record Payment(
     String idempotencyKey,
     Transfer transfer,
+    @Nullable CurrencyCode currency,
     @Nullable Bytes messageDigest,
     @Nullable Bytes rejectionId)
     implements KeyedRecord {
@@ -35,7 +41,19 @@ public record Payment(
   }
 
   public Payment(String idempotencyKey, Transfer transfer) {
-    this(idempotencyKey, transfer, null, null);
+    this(idempotencyKey, transfer, null, null, null);
+  }
+
+  /** Returns the ledger's instruction: a plain transfer, or one leg if it names a currency. */
+  Bytes encodeInstruction(Bytes attachment) {
+    if (currency == null) {
+      return transfer.withAttachment(attachment).toBytes();
+    }
+    Leg leg = new Leg(transfer.payer(), transfer.payee(), transfer.amount(), currency);
+    return new Encoder(LedgerInstruction.LinkedTransfers.SINGLE_LEG_BYTES + attachment.getLength())
+        .write(new LedgerInstruction.LinkedTransfers(transfer.expiresAtMs(), List.of(leg)))
+        .writeFixedBytes(attachment)
+        .toBytes();
   }
 
   public boolean isEncrypted() {
@@ -60,10 +78,11 @@ public record Payment(
   /** Returns the digest that distinguishes a retry from another payment under the same key. */
   Bytes computeDigest() {
     if (messageDigest == null) {
-      return digestBytes(transfer.toBytes());
+      return digestBytes(encodeInstruction(transfer.attachment()));
     }
     // Each retry has another ciphertext. No transfer starts with the zero byte.
-    Bytes header = new Encoder().writeByte(0).write(transfer.withAttachment(Bytes.EMPTY)).toBytes();
+    Bytes header =
+        new Encoder().writeByte(0).writeFixedBytes(encodeInstruction(Bytes.EMPTY)).toBytes();
     return digestBytes(
         new Encoder(2 * DIGEST_BYTES)
             .writeFixedBytes(digestBytes(header))
@@ -73,5 +92,10 @@ public record Payment(
 
   static Bytes digestBytes(Bytes bytes) {
     return Hash.compute(bytes).toBytes().slice(0, DIGEST_BYTES);
+  }
+
+  @Override
+  public boolean matchesApplication(@Nullable Hash jarSha256) {
+    return jarSha256 == null;
   }
 }

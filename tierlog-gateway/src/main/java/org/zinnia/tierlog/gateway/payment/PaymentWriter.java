@@ -16,6 +16,7 @@ import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * Signs each idempotency key once. A key is in {@code pendingPayments} from its acceptance until
@@ -36,10 +37,15 @@ public final class PaymentWriter {
 
   /** The result of {@link #preparePayments}. */
   public static final class PreparedPayments {
+    private final List<? extends KeyedRecord> records;
     private final List<EncodedPayment> payments;
     private final KeyLookUps.LookUp lookUp;
 
-    private PreparedPayments(List<EncodedPayment> payments, KeyLookUps.LookUp lookUp) {
+    private PreparedPayments(
+        List<? extends KeyedRecord> records,
+        List<EncodedPayment> payments,
+        KeyLookUps.LookUp lookUp) {
+      this.records = records;
       this.payments = payments;
       this.lookUp = lookUp;
     }
@@ -128,7 +134,7 @@ public final class PaymentWriter {
         keys.add(payment.rejectionKey());
       }
     }
-    return new PreparedPayments(encoded, readTable(() -> lookUps.startLookUp(keys)));
+    return new PreparedPayments(payments, encoded, readTable(() -> lookUps.startLookUp(keys)));
   }
 
   /** Accepts all of the payments, or returns empty and accepts none if too many are pending. */
@@ -140,10 +146,12 @@ public final class PaymentWriter {
     Map<String, SavedPayment> tableRows = readTable(() -> lookUps.completeLookUp(prepared.lookUp));
     boolean wasIdle = pendingPayments.isEmpty();
     long nowMs = Math.max(log.getCertifiedTimeMs(), log.getHostTimeMs());
-    List<CompletableFuture<SubmitResult>> results =
-        prepared.payments.stream()
-            .map(payment -> submitPayment(payment, tableRows, nowMs))
-            .toList();
+    Hash jarSha256 = log.findJarSha256();
+    List<CompletableFuture<SubmitResult>> results = new ArrayList<>(prepared.payments.size());
+    for (int i = 0; i < prepared.payments.size(); i++) {
+      boolean matchesApplication = prepared.records.get(i).matchesApplication(jarSha256);
+      results.add(submitPayment(prepared.payments.get(i), matchesApplication, tableRows, nowMs));
+    }
     if (wasIdle || unsentBytes >= SEND_THRESHOLD_BYTES) {
       sendPayments();
     }
@@ -261,7 +269,10 @@ public final class PaymentWriter {
   }
 
   private CompletableFuture<SubmitResult> submitPayment(
-      EncodedPayment payment, Map<String, SavedPayment> tableRows, long nowMs) {
+      EncodedPayment payment,
+      boolean matchesApplication,
+      Map<String, SavedPayment> tableRows,
+      long nowMs) {
     String key = payment.key();
     Bytes digest = payment.digest();
     // A conflict also waits for the earlier payment, which a crash could still discard.
@@ -277,7 +288,10 @@ public final class PaymentWriter {
             () ->
                 Optional.ofNullable(payment.rejectionKey())
                     .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
-        .or(() -> findRefusal(payment, nowMs).map(CompletableFuture::completedFuture))
+        .or(
+            () ->
+                findRefusal(payment, matchesApplication, nowMs)
+                    .map(CompletableFuture::completedFuture))
         .orElseGet(
             () ->
                 enqueuePayment(payment)
@@ -286,10 +300,14 @@ public final class PaymentWriter {
   }
 
   /** The cutoff is read after the key's look-up, so it covers any row that the look-up missed. */
-  private Optional<SubmitResult> findRefusal(EncodedPayment payment, long nowMs) {
+  private Optional<SubmitResult> findRefusal(
+      EncodedPayment payment, boolean matchesApplication, long nowMs) {
     String key = payment.key();
     if (DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
       return Optional.of(SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN));
+    }
+    if (!matchesApplication) {
+      return Optional.of(SubmitResult.createRefusal(key, Status.WRONG_APPLICATION));
     }
     return !payment.isMessage() && DatedKeys.isInFuture(key, nowMs)
         ? Optional.of(SubmitResult.createRefusal(key, Status.FUTURE_KEY))

@@ -1,11 +1,13 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * Makes the rejection of a pacs.008 transaction final: after it, no writer accepts a payment whose
@@ -49,5 +51,10 @@ public record RejectionRecord(Bytes id, String reasonCode) implements KeyedRecor
   @Override
   public void encode(Encoder encoder) {
     encoder.writeFixedBytes(id).writeString(reasonCode);
+  }
+
+  @Override
+  public boolean matchesApplication(@Nullable Hash jarSha256) {
+    return true;
   }
 }

@@ -13,6 +13,11 @@ public record SubmitResult(
     return new SubmitResult(idempotencyKey, status, null, -1);
   }
 
+  /** Returns whether the log holds the submitted instruction itself. */
+  public boolean isInLog() {
+    return status == Status.SAVED || status == Status.REPLAYED;
+  }
+
   /** How the submitted payment relates to the one that the log holds under the key. */
   public enum Status {
     /** This submission saved it. */
@@ -27,10 +32,14 @@ public record SubmitResult(
     /** The key is dated before the cutoff. An earlier submission may have saved its payment. */
     OUTCOME_UNKNOWN,
     /** The key is new and dated in the future, so this submission has saved nothing. */
-    FUTURE_KEY;
+    FUTURE_KEY,
+    /**
+     * The key is new, and the cluster runs another application. This submission has saved nothing.
+     */
+    WRONG_APPLICATION;
 
     public boolean isRefusal() {
-      return this == OUTCOME_UNKNOWN || this == FUTURE_KEY;
+      return this == OUTCOME_UNKNOWN || this == FUTURE_KEY || this == WRONG_APPLICATION;
     }
   }
 }

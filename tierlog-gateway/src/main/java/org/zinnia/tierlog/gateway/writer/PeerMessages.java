@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** The encoding of the calls between a standby and the writer. */
@@ -52,8 +54,12 @@ final class PeerMessages {
     encoder.writeString(keyed.idempotencyKey());
     switch (keyed) {
       case RejectionRecord rejection -> encoder.write(rejection);
+      case KeyedInstruction instruction ->
+          encoder.writeBoolean(false).writeBytes(instruction.instruction().toBytes());
       case Payment payment ->
           encoder
+              .writeBoolean(true)
+              .writeOptional(payment.currency())
               .writeBytes(payment.transfer().toBytes())
               .writeBytes(
                   new Encoder()
@@ -70,11 +76,20 @@ final class PeerMessages {
     if (RejectionRecord.isRejectionKey(key)) {
       return RejectionRecord.decode(decoder);
     }
+    boolean isPayment = decoder.readBoolean();
+    if (!isPayment) {
+      return new KeyedInstruction(
+          key,
+          Objects.requireNonNull(
+              KeyedInstruction.tryParseInstruction(decoder.readBytes(MAX_MESSAGE_BYTES))));
+    }
+    CurrencyCode currency = decoder.readOptional(CurrencyCode::decode);
     Transfer transfer = Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES));
     Bytes digests = decoder.readBytes(Payment.DIGEST_BYTES + RejectionRecord.ID_BYTES);
     return new Payment(
         key,
         transfer,
+        currency,
         digests.isEmpty() ? null : digests.slice(0, Payment.DIGEST_BYTES),
         digests.getLength() <= Payment.DIGEST_BYTES
             ? null

@@ -204,8 +204,8 @@ class KeyCutoffTest {
   /** Bug 127: a rejection ended with its record's retention. */
   @Test
   void keepsARejectionAndAMessageWithADatedIdentifierPermanently() {
-    Payment message = new Payment(datedKey, createPayment("a", 1).transfer(), ID, null);
-    Payment rejected = new Payment("rejected", message.transfer(), ID, ID);
+    Payment message = new Payment(datedKey, createPayment("a", 1).transfer(), null, ID, null);
+    Payment rejected = new Payment("rejected", message.transfer(), null, ID, ID);
     submitRecord(process, message);
     submitRecord(process, new RejectionRecord(ID, "RC01"));
     submitKey(process, createDatedKey(log.timeMs, 2));

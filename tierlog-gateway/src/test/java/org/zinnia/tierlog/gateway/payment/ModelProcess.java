@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
@@ -230,5 +231,10 @@ final class ModelProcess implements LogAccess {
   @Override
   public long estimateTimeMs() {
     return log.timeMs + clockErrorMs;
+  }
+
+  @Override
+  public Hash findJarSha256() {
+    return null;
   }
 }

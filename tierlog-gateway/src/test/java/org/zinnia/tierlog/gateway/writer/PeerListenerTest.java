@@ -105,7 +105,8 @@ class PeerListenerTest {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     PeerService service = new PeerService(Optional::empty, CheckpointSource.NONE);
     Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY);
-    Payment message = new Payment("a", transfer, Bytes.wrap(new byte[Payment.DIGEST_BYTES]), null);
+    Payment message =
+        new Payment("a", transfer, null, Bytes.wrap(new byte[Payment.DIGEST_BYTES]), null);
     try (FakeCluster cluster = new FakeCluster();
         ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
         PeerListener listener = new PeerListener(address, createIdentity(context, 0), service);

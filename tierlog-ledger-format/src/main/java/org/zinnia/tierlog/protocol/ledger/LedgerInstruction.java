@@ -157,6 +157,9 @@ public sealed interface LedgerInstruction extends Encodable {
    * @param expiresAtMs as in a {@link Transfer}
    */
   record LinkedTransfers(long expiresAtMs, List<Leg> legs) implements LedgerInstruction {
+    /** The offset of the attachment if there is one leg. */
+    public static final int SINGLE_LEG_BYTES = MAX_BYTES - (Leg.MAX_COUNT - 1) * Leg.BYTES;
+
     private static final int KIND = 4;
 
     public LinkedTransfers {

@@ -53,6 +53,8 @@ public enum Outcome {
   NOT_PARTY(29),
   /** It would exceed a limit on a member's accounts or reserved legs, or on a reserved amount. */
   LIMIT_EXCEEDED(30),
+  /** A gateway submitted it for another application than the one that ran at its index. */
+  WRONG_APPLICATION(254),
   /** The application threw an exception, and the instruction's writes were rolled back. */
   APPLICATION_ERROR(255);
 

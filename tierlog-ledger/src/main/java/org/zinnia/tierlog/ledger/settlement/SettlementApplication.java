@@ -29,7 +29,8 @@ final class SettlementApplication implements Application {
   private static final OutcomeCode[] OUTCOME_CODES = new OutcomeCode[Schema.MAX_ID + 1];
 
   static {
-    for (Outcome outcome : EnumSet.complementOf(EnumSet.of(Outcome.APPLICATION_ERROR))) {
+    for (Outcome outcome :
+        EnumSet.complementOf(EnumSet.of(Outcome.WRONG_APPLICATION, Outcome.APPLICATION_ERROR))) {
       OUTCOME_CODES[outcome.getCode()] = outcome.toOutcomeCode();
     }
   }
@@ -136,7 +137,7 @@ final class SettlementApplication implements Application {
           accounts.changeSupply(
               context, signer, defund.account(), -defund.amount(), defund.currency());
       case LedgerInstruction.LinkedTransfers linked ->
-          transfers.executeLinked(context, signer, linked);
+          transfers.executeLinked(context, signer, linked, instruction.payload());
       case LedgerInstruction.Reserve reserve ->
           reservations.createReservation(
               context,

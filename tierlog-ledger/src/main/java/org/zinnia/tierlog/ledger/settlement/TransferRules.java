@@ -103,7 +103,10 @@ final class TransferRules {
   }
 
   Outcome executeLinked(
-      BlockContext context, int signer, LedgerInstruction.LinkedTransfers linked) {
+      BlockContext context,
+      int signer,
+      LedgerInstruction.LinkedTransfers linked,
+      ByteBuffer payload) {
     for (Leg leg : linked.legs()) {
       if (leg.payer().member() != signer) {
         return Outcome.NOT_PAYER_MEMBER;
@@ -113,6 +116,18 @@ final class TransferRules {
       return Outcome.EXPIRED;
     }
     Outcome outcome = balances.settleLegs(context.getState(), linked.legs());
+    boolean hasValidAccounts =
+        outcome == Outcome.SETTLED
+            || outcome == Outcome.INSUFFICIENT_FUNDS
+            || outcome == Outcome.BALANCE_OVERFLOW;
+    if (hasValidAccounts
+        && linked.legs().size() == 1
+        && hasUnreadableMessage(
+            payload,
+            LedgerInstruction.LinkedTransfers.SINGLE_LEG_BYTES,
+            linked.legs().getFirst().payee().member())) {
+      return Outcome.UNREADABLE_MESSAGE;
+    }
     if (outcome == Outcome.SETTLED) {
       LedgerEvents.emitExecuted(context, linked.legs());
     }

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
@@ -105,6 +106,24 @@ class SettlementApplicationTest {
     assertThat(executePayloads(mutations.stream()))
         .contains(Outcome.SETTLED, Outcome.MALFORMED)
         .doesNotContain(Outcome.APPLICATION_ERROR);
+  }
+
+  @Test
+  void aLegWithAMessageThatThePayeeCannotDecryptMovesNothing() {
+    Query accounts = Query.selectAll(LedgerTables.ACCOUNTS);
+    var rows = tester.listRows(accounts);
+    Bytes payment =
+        new Encoder()
+            .write(new LedgerInstruction.LinkedTransfers(500, LEGS))
+            .writeFixedBytes(Bytes.encodeUtf8("TLG1M"))
+            .writeLong(0)
+            .writeString("key")
+            .writeByte(1)
+            .writeByte(0)
+            .toBytes();
+
+    assertThat(executePayloads(Stream.of(payment))).containsExactly(Outcome.UNREADABLE_MESSAGE);
+    assertThat(tester.listRows(accounts)).isEqualTo(rows);
   }
 
   @Test

@@ -93,6 +93,9 @@ public final class SchemaTable {
     if (code == OutcomeCode.APPLICATION_ERROR.code()) {
       return OutcomeCode.APPLICATION_ERROR;
     }
+    if (code == OutcomeCode.WRONG_APPLICATION.code()) {
+      return OutcomeCode.WRONG_APPLICATION;
+    }
     List<Row> rows =
         proof.verifyAllRows(
             Query.selectKey(TABLE, new byte[] {OUTCOME_KIND, (byte) code}), applicationDigest);
