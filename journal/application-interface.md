@@ -84,7 +84,7 @@ Neither finds a `HashMap` that is keyed by an enum and iterated. A second run in
 
 1. **Field layouts** in `Schema` for keys, values and events, so that a command prints more than hexadecimal.
 2. **Generic member attributes.** `account_count` and `opening_balance` are still fields of `Member`, because released geneses hash them there.
-3. **A feed with instructions.** To stay near the member's own share of the log's bytes, one answer must share the Merkle paths of the instructions of one bundle and block.
+3. **A feed with instructions** has since been built: see [member-feeds.md](member-feeds.md).
 4. **A state above the heap.** A frozen page can become a reference into the mapped snapshot file, and `prefetchRows` the place where it is read.
    A download should also keep its verified chunks when it changes source.
 5. **The gateway:** an envelope with the idempotency key for opaque instructions, HTTP and gRPC calls for the ledger's new instructions, and a pacs.008 as one leg in its own currency.

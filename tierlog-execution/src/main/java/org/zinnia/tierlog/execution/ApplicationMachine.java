@@ -145,11 +145,12 @@ public final class ApplicationMachine implements StateMachine {
   }
 
   @Override
-  public void beginBlock(long blockTimestampMs, long firstIndex) {
+  public void beginBlock(long blockTimestampMs, long firstIndex, long endIndex) {
     logSize = firstIndex;
     // The genesis is applied at time 0, and an override at the time of its first block.
     timestampMs = override == null ? 0 : blockTimestampMs;
-    callRuntime(Function.identity()).beginBlock(blockTimestampMs, firstIndex);
+    callRuntime(Function.identity()).beginBlock(blockTimestampMs, endIndex);
+    logSize = endIndex;
     timestampMs = blockTimestampMs;
   }
 
@@ -159,7 +160,6 @@ public final class ApplicationMachine implements StateMachine {
     for (ByteBuffer payload : Bytes.createReadOnlyViews(instructions)) {
       converted.add(new Instruction(firstIndex + converted.size(), member, payload));
     }
-    logSize = firstIndex + instructions.size();
     return callRuntime(current -> current.executeInstructions(converted));
   }
 

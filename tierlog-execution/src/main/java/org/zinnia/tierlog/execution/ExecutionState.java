@@ -97,7 +97,7 @@ public final class ExecutionState {
       machine.overrideApplication(null);
     }
     machine.overrideApplication(RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()));
-    machine.beginBlock(checkpoint.timestampMs(), firstIndex);
+    machine.beginBlock(checkpoint.timestampMs(), firstIndex, endIndex);
     runs.forEachRun((run, bundle) -> executeRun(run, bundle, codes, firstIndex));
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);

@@ -27,8 +27,8 @@ public interface StateMachine {
    */
   void overrideApplication(@Nullable ApplicationSpec application);
 
-  /** Sets the Unix time and the first log index of the block whose instructions follow. */
-  void beginBlock(long timestampMs, long firstIndex);
+  /** Sets the Unix time and the log indexes of the block whose instructions follow. */
+  void beginBlock(long timestampMs, long firstIndex, long endIndex);
 
   /**
    * Executes consecutive instructions, and returns their outcome codes. Any bytes may be ordered,

@@ -38,7 +38,7 @@ public final class SettlementLedger implements StateMachine {
 
   private @Nullable ApplicationSpec override;
   private long blockTimestampMs;
-  private long logSize;
+  private long blockEndIndex;
 
   /** Creates the state machine of a cluster that pins no jar. */
   public SettlementLedger(Genesis genesis) {
@@ -112,19 +112,18 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
-  public void beginBlock(long timestampMs, long firstIndex) {
-    logSize = firstIndex;
+  public void beginBlock(long timestampMs, long firstIndex, long endIndex) {
+    blockEndIndex = endIndex;
     blockTimestampMs = timestampMs;
     if (machine == null) {
       getLegacy().beginBlock(timestampMs);
     } else {
-      machine.beginBlock(timestampMs, firstIndex);
+      machine.beginBlock(timestampMs, firstIndex, endIndex);
     }
   }
 
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
-    logSize = firstIndex + instructions.size();
     return machine == null
         ? getLegacy().executeInstructions(member, instructions)
         : machine.executeInstructions(firstIndex, member, instructions);
@@ -155,7 +154,7 @@ public final class SettlementLedger implements StateMachine {
       machine.overrideApplication(override);
       legacy = null;
     }
-    machine.applyConfiguration(configuration, blockTimestampMs, logSize);
+    machine.applyConfiguration(configuration, blockTimestampMs, blockEndIndex);
   }
 
   @Override

@@ -84,7 +84,7 @@ class LedgerMigrationTest {
       List<Bytes> transfers = Stream.generate(() -> drawTransfer(member)).limit(2000).toList();
       Set<Bytes> outcomes = new HashSet<>();
       for (SettlementLedger ledger : ledgers) {
-        ledger.beginBlock(2, 0);
+        ledger.beginBlock(2, 0, 0);
         outcomes.add(Bytes.wrap(ledger.executeInstructions(0, member, transfers)));
         ledger.endBlock();
       }

@@ -24,8 +24,8 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
   }
 
   @Override
-  public void beginBlock(long timestampMs, long firstIndex) {
-    delegate.beginBlock(timestampMs, firstIndex);
+  public void beginBlock(long timestampMs, long firstIndex, long endIndex) {
+    delegate.beginBlock(timestampMs, firstIndex, endIndex);
   }
 
   @Override

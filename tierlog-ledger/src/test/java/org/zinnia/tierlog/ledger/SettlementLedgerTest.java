@@ -229,7 +229,7 @@ class SettlementLedgerTest {
 
   @Test
   void aTransferSettlesUpToItsExpiryAndNeverAfter() {
-    ledger.beginBlock(500, 0);
+    ledger.beginBlock(500, 0, 0);
 
     assertThat(executeInstruction(0, encodeExpiringTransfer(500))).isEqualTo(Outcome.SETTLED);
     assertThat(executeInstruction(0, encodeExpiringTransfer(499))).isEqualTo(Outcome.EXPIRED);

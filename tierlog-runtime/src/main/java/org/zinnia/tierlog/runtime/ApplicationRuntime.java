@@ -103,9 +103,11 @@ public final class ApplicationRuntime {
     return batches;
   }
 
-  /** {@code firstIndex} is the size of the log before the block. */
-  public void beginBlock(long blockTimestampMs, long firstIndex) {
-    logSize = firstIndex;
+  /**
+   * {@code endIndex} is the size of the log after the block, and the position of its hooks' events.
+   */
+  public void beginBlock(long blockTimestampMs, long endIndex) {
+    logSize = endIndex;
     timestampMs = blockTimestampMs;
   }
 
@@ -123,7 +125,6 @@ public final class ApplicationRuntime {
         codes[index] = (byte) executeInstruction(instructions.get(index)).code();
       }
     }
-    logSize += codes.length;
     endCall();
     return codes;
   }

@@ -47,9 +47,11 @@ final class EntriesProver {
    */
   Bytes provePrefix() {
     List<EntriesProof.Subtree> subtrees = new ArrayList<>();
+    long startNs = System.nanoTime();
     while (provenCount < indexes.size()
         && proofBytes < TARGET_PROOF_BYTES
-        && readBytes < TARGET_READ_BYTES) {
+        && readBytes < TARGET_READ_BYTES
+        && (subtrees.isEmpty() || System.nanoTime() - startNs < FeedProver.TARGET_READ_NS)) {
       int previousCount = provenCount;
       try {
         subtrees.add(proveNextBlock());

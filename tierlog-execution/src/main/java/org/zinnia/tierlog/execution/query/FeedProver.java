@@ -2,6 +2,7 @@ package org.zinnia.tierlog.execution.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -29,6 +30,12 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
    * About 20,000 events without payload, whose instructions fill a proof even if they are small.
    */
   private static final int TARGET_BYTES_WITH_INSTRUCTIONS = 64 << 10;
+
+  /**
+   * How long a page reads its batches, and then its instructions. An archive can take a request for
+   * each block, and the answer must arrive within the client's timeout.
+   */
+  static final long TARGET_READ_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** {@code entries} is an encoded {@link EntriesProof}, or is empty. */
   public record Page(FeedProof events, Bytes entries) {}
@@ -127,10 +134,14 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
     long maxCount = Math.min(FeedProof.MAX_BATCHES, head.getBatchCount() - firstBatch);
     List<FeedBatch> batches = new ArrayList<>();
     try {
-      for (int byteCount = 0; batches.size() < maxCount && byteCount < targetBytes; ) {
+      long startNs = System.nanoTime();
+      int byteCount = 0;
+      do {
         batches.add(reader.readBatch(firstBatch + batches.size()));
         byteCount += batches.getLast().encodedEvents().getLength();
-      }
+      } while (batches.size() < maxCount
+          && byteCount < targetBytes
+          && System.nanoTime() - startNs < TARGET_READ_NS);
     } catch (HistoryUnavailableException e) {
       if (batches.isEmpty()) {
         throw e;

@@ -50,7 +50,7 @@ public final class GatewayService {
 
   private static final Duration WRITER_RETRY_DELAY = Duration.ofMillis(100);
 
-  /** Each reads the log from its start to the present. */
+  /** Each reads a member's feed from its start to the present. */
   private static final int MAX_STATEMENTS = 4;
 
   /** An account takes up to 400 B until it is sent, and statements may use half of the heap. */

@@ -81,6 +81,7 @@ public final class ApplicationTester {
         runTwice(
             "the block",
             target -> {
+              target.beginBlock(timestampMs, logSize + submissions.size());
               List<Instruction> instructions = new ArrayList<>();
               for (Submission submission : submissions) {
                 instructions.add(
