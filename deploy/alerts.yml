@@ -164,3 +164,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.instance }} cannot load a changed TLS or roles file"
+
+      - alert: TierlogGatewayKeysAtRisk
+        expr: tierlog_gateway_checkpoint_failed == 1 or tierlog_gateway_key_gap == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} cannot checkpoint its keys, or has lost pruned ones"

@@ -98,10 +98,11 @@ tests:
       - {series: 'tierlog_gateway_request_seconds_count{status="503"}', values: 0+2x30}
       - {series: tierlog_gateway_tls_expiry_timestamp_seconds, values: 1000000x30}
       - {series: tierlog_gateway_reload_failed, values: 1x30}
+      - {series: tierlog_gateway_key_gap, values: 1x30}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: '{}', value: 8}]
+        exp_samples: [{labels: '{}', value: 9}]
 
   - name: fast stages, one spare replica of four and a healthy gateway raise no alert
     interval: 1m

@@ -197,7 +197,8 @@ paths:
       summary: Get the indexes and outcomes of many payments
       description: |
         The keys must also fit into a body of 4 MiB. A key in `unknown_keys` has no payment in any
-        block up to `as_of`. One in `outcome_unknown_keys` is dated before the cutoff, and may have one.
+        block up to `as_of`. One in `outcome_unknown_keys` may have one that the gateway has forgotten, or
+        whose outcome is pruned.
       requestBody:
         required: true
         content:
@@ -231,6 +232,9 @@ paths:
                     type: array
                     items: { $ref: "#/components/schemas/IdempotencyKey" }
                   as_of: { type: string, format: date-time }
+                  new_key_prefix:
+                    type: string
+                    description: Present if the gateway has lost pruned keys. It accepts any new key that starts with this.
         default: { $ref: "#/components/responses/Error" }
   /v1/payments/{key}:
     get:
@@ -697,7 +701,8 @@ components:
               next_index: { $ref: "#/components/schemas/NextIndex" }
     OutcomeUnknown:
       description: |
-        The key is a UUIDv7 from before the gateway's cutoff. This request has submitted nothing under
+        The key is a UUIDv7 from before the gateway's cutoff, or its history is pruned.
+        This request has submitted nothing under
         it, but an earlier one may have. Search the member's payments before you use a new key.
       content:
         application/problem+json:
@@ -900,7 +905,7 @@ components:
           description: |
             `saved`: by this request. `replayed`: by an earlier one. `conflict`: an earlier request
             saved another payment under the key, and this one is not in the log. `outcome_unknown`: the
-            key is dated before the cutoff, and an earlier request may have paid it. `future_key`: the
+            key may have been forgotten, and an earlier request may have paid it. `future_key`: the
             key is new, and dated over five minutes ahead. `wrong_application`: the key is new, and the
             cluster runs another application. This request has paid none of the last three.
         outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }

@@ -183,6 +183,9 @@ class GatewayInstructionTest {
       assertThatThrownBy(() -> submitOverGrpc(gateway, "key", "{'void_reservation':{}}"))
           .hasMessageContainingAll(
               "INVALID_ARGUMENT", "instructions[0]: field reservation_id is missing");
+      String manyLegs = "{'reserve':{'legs':[" + "{},".repeat(200_000) + "{}]}}";
+      assertThatThrownBy(() -> submitOverGrpc(gateway, "key", manyLegs))
+          .hasMessageContaining("more than 200000 elements");
       assertThat(gateway.sendGet("instructions/key").statusCode()).isEqualTo(404);
       for (String query :
           List.of(

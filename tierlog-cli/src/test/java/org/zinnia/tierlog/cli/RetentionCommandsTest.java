@@ -2,23 +2,18 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -31,12 +26,10 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
-import org.zinnia.tierlog.gateway.Gateway;
-import org.zinnia.tierlog.gateway.GatewaySettings;
+import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -223,12 +216,15 @@ class RetentionCommandsTest {
   void aWipedGatewayRecoversFromItsCheckpoint() throws Exception {
     Path checkpoints = payAndCheckpoint();
 
-    try (Gateway gateway = startGateway("wiped", checkpoints)) {
-      assertThat(postPayment(gateway, "invoice-1", 1)).isEqualTo(200);
-      assertThat(postPayment(gateway, "invoice-1", 2)).isEqualTo(409);
-      assertThat(sendRequest(gateway, "/v1/payments/invoice-1", HttpRequest.newBuilder()))
-          .isEqualTo(410);
-      assertThat(postPayment(gateway, "invoice-2", 1)).isIn(200, 201);
+    try (TestGateway gateway = startGateway("wiped", checkpoints)) {
+      assertThat(gateway.postPayment("invoice-1", 1)).isEqualTo(200);
+      assertThat(gateway.postPayment("invoice-1", 2)).isEqualTo(409);
+      assertThat(gateway.sendGet("payments/invoice-1").statusCode()).isEqualTo(410);
+      assertThat(gateway.postPayment("invoice-2", 1)).isIn(200, 201);
+      // Bug 732: the pruned key failed the whole request.
+      JsonNode states = readStates(gateway);
+      assertThat(states.at("/outcome_unknown_keys/0").asString()).isEqualTo("invoice-1");
+      assertThat(states.at("/payments/0/outcome").asString()).isEqualTo("settled");
     }
     assertThat(readPaidAmount()).isEqualTo(2);
   }
@@ -240,29 +236,80 @@ class RetentionCommandsTest {
     for (Path file : FileTrees.listEntries(checkpoints)) {
       copyWithChangedKey(file, changed.resolve(file.getFileName()));
     }
-    List<Long> generation = readGeneration();
-    FutureTask<Gateway> start = new FutureTask<>(() -> startGateway("wiped", changed));
-    Thread.startVirtualThread(start);
-    assertThat(Polling.waitUntil(TIMEOUT, () -> hasFile(changed, ".invalid"))).isTrue();
-    assertThatThrownBy(() -> start.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-    assertThat(readGeneration()).isEqualTo(generation);
-
-    try (Gateway writer = startGateway("first", checkpoints);
-        Gateway standby = start.get()) {
-      assertThat(Polling.waitUntil(TIMEOUT, () -> hasFile(changed, ".checkpoint"))).isTrue();
-      stopGateway(writer);
-
-      assertThat(postPayment(standby, "invoice-1", 1)).isEqualTo(200);
+    try (TestGateway wiped = startGateway("wiped", changed)) {
+      assertThat(hasFile(changed, ".invalid")).isTrue();
+      assertThat(wiped.postPayment("invoice-1", 1)).isEqualTo(410);
+      try (TestGateway complete = startGateway("first", checkpoints)) {
+        assertThat(
+                Polling.waitUntil(TIMEOUT, () -> !readStates(wiped).get("unknown_keys").isEmpty()))
+            .isTrue();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> !wiped.hasKeyGap())).isTrue();
+        complete.stopGateway();
+        assertThat(wiped.postPayment("invoice-1", 1)).isEqualTo(200);
+        assertThat(wiped.sendGet("payments/invoice-2").statusCode()).isEqualTo(404);
+      }
     }
     assertThat(readPaidAmount()).isEqualTo(1);
+  }
+
+  /** Bug 731. */
+  @Test
+  void aMemberThatHasLostPrunedKeysPaysAgainAndPaysNoRetryTwice() throws Exception {
+    String earlyKey = createDatedKey();
+    try (TestGateway gateway = startGateway("first")) {
+      assertThat(gateway.postPayment("invoice-1", 1)).isEqualTo(201);
+      assertThat(gateway.postPayment(earlyKey, 2)).isEqualTo(201);
+    }
+    pruneAllRecords();
+
+    String prefix;
+    try (TestGateway wiped = startGateway("wiped")) {
+      prefix = waitForPrefix(wiped);
+      assertThat(wiped.postPayment("invoice-1", 1)).isEqualTo(410);
+      assertThat(wiped.sendGet("payments/invoice-1").statusCode()).isEqualTo(410);
+      assertThat(wiped.postPayment(earlyKey, 2)).isEqualTo(410);
+      assertThat(wiped.postMessage(TestGateway.createMessage("old", "1", "EUR")).statusCode())
+          .isEqualTo(410);
+      assertThat(wiped.postPayment(createDatedKey(), 4)).isEqualTo(201);
+      assertThat(wiped.postPayment(prefix + "1", 8)).isEqualTo(201);
+      assertThat(wiped.postMessage(TestGateway.createMessage(prefix + "2", "0.16", "EUR")).body())
+          .contains("<TxSts>ACSC");
+    }
+    // This gateway skips the same records, and reads the prefix from the log.
+    try (TestGateway other = startGateway("other")) {
+      assertThat(other.postPayment(prefix + "1", 8)).isEqualTo(200);
+      assertThat(other.postPayment(prefix + "3", 32)).isEqualTo(201);
+    }
+    pruneAllRecords();
+
+    // Like that of a killed writer, this table lacks only the last records.
+    try (TestGateway outdated = startGateway("wiped")) {
+      String nextPrefix = waitForPrefix(outdated);
+      assertThat(outdated.postPayment(prefix + "1", 8)).isEqualTo(200);
+      assertThat(outdated.postPayment(prefix + "3", 32)).isEqualTo(410);
+      assertThat(outdated.postPayment(nextPrefix + "4", 64)).isEqualTo(201);
+    }
+    assertThat(readPaidAmount()).isEqualTo(127);
+  }
+
+  private void pruneAllRecords() throws Exception {
+    setRetention(2);
+    waitUntilPruned(client.refreshFloor().join().logSize() - 1);
+    setRetention(0);
+  }
+
+  /** Returns the latest dated key that a writer accepts now. */
+  private String createDatedKey() {
+    long timeMs = client.refreshFloor().join().timestampMs() + DatedKeys.MAX_CLOCK_SKEW.toMillis();
+    return new UUID((timeMs << 16) | 0x7000, Long.MIN_VALUE).toString();
   }
 
   /** Bug 631. */
   @Test
   void anIdleGatewaySurvivesTheLossOfItsTableAndOfItsNewestCheckpoint() throws Exception {
     Path checkpoints = directory.resolve("checkpoints");
-    try (Gateway gateway = startGateway("first", checkpoints)) {
-      postPayment(gateway, "invoice-1", 1);
+    try (TestGateway gateway = startGateway("first", checkpoints)) {
+      gateway.postPayment("invoice-1", 1);
       setRetention(2 * RETENTION_S);
       waitUntilPruned(client.refreshFloor().join().logSize() - 1);
       setRetention(0);
@@ -274,10 +321,10 @@ class RetentionCommandsTest {
             .orElseThrow();
     copyWithChangedKey(newest, newest);
 
-    FutureTask<Gateway> start = new FutureTask<>(() -> startGateway("wiped", checkpoints));
+    FutureTask<TestGateway> start = new FutureTask<>(() -> startGateway("wiped", checkpoints));
     Thread.startVirtualThread(start);
-    try (Gateway gateway = start.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
-      assertThat(postPayment(gateway, "invoice-1", 1)).isEqualTo(200);
+    try (TestGateway gateway = start.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
+      assertThat(gateway.postPayment("invoice-1", 1)).isEqualTo(200);
     }
     assertThat(readPaidAmount()).isEqualTo(1);
   }
@@ -286,14 +333,14 @@ class RetentionCommandsTest {
   void aNewStandbyFindsAWriterThatHasRunForLongerThanThePeriod() throws Exception {
     setRetention(RETENTION_S);
     Path copies = directory.resolve("copies");
-    try (Gateway writer = startGateway("first", directory.resolve("checkpoints"))) {
-      postPayment(writer, "invoice-1", 1);
+    try (TestGateway writer = startGateway("first", directory.resolve("checkpoints"))) {
+      writer.postPayment("invoice-1", 1);
       waitUntilPruned(client.refreshFloor().join().logSize() - 1);
-      try (Gateway standby = startGateway("second", copies)) {
+      try (TestGateway standby = startGateway("second", copies)) {
         assertThat(Polling.waitUntil(TIMEOUT, () -> hasFile(copies, ".checkpoint"))).isTrue();
-        stopGateway(writer);
+        writer.stopGateway();
 
-        assertThat(postPayment(standby, "invoice-1", 1)).isEqualTo(200);
+        assertThat(standby.postPayment("invoice-1", 1)).isEqualTo(200);
       }
     }
     assertThat(readPaidAmount()).isEqualTo(1);
@@ -302,8 +349,8 @@ class RetentionCommandsTest {
   /** Returns the checkpoints of a stopped gateway, all of whose records are pruned. */
   private Path payAndCheckpoint() throws Exception {
     Path checkpoints = directory.resolve("checkpoints");
-    try (Gateway gateway = startGateway("first", checkpoints)) {
-      postPayment(gateway, "invoice-1", 1);
+    try (TestGateway gateway = startGateway("first", checkpoints)) {
+      gateway.postPayment("invoice-1", 1);
       // With this period, no second checkpoint is in progress when the gateway stops.
       setRetention(3600);
       assertThat(Polling.waitUntil(TIMEOUT, () -> hasFile(checkpoints, ".checkpoint"))).isTrue();
@@ -324,62 +371,26 @@ class RetentionCommandsTest {
         .anyMatch(file -> file.toString().endsWith(suffix));
   }
 
-  private Gateway startGateway(String name, Path checkpoints) throws IOException {
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    return new Gateway(
-        new GatewaySettings(
-            0,
-            0,
-            directory.resolve(name),
-            checkpoints,
-            Duration.ofDays(1),
-            TIMEOUT,
-            address,
-            address,
-            address,
-            null,
-            null,
-            null),
-        context,
-        context.newClient(0, cluster.readClientKey(0)),
-        List.of(
-            KeyFile.read(
-                KeyFile.Kind.CLIENT.resolveFile(cluster.getKeyDirectory(0)), KeyFile.Kind.CLIENT)),
-        _ -> {});
+  private TestGateway startGateway(String name, Path checkpoints) throws IOException {
+    return new TestGateway(cluster, 0, directory.resolve(name), checkpoints);
   }
 
-  private static void stopGateway(Gateway gateway) {
-    gateway.close();
+  private TestGateway startGateway(String name) throws IOException {
+    return new TestGateway(cluster, 0, directory.resolve(name));
   }
 
-  private static int postPayment(Gateway gateway, String key, long amount) throws Exception {
-    return sendRequest(
-        gateway,
-        "/v1/payments",
-        HttpRequest.newBuilder()
-            .headers("Idempotency-Key", key, "Content-Type", "application/json")
-            .POST(
-                HttpRequest.BodyPublishers.ofString(
-                    "{\"from\": \"0:0\", \"to\": \"1:0\", \"amount\": " + amount + "}")));
+  private static JsonNode readStates(TestGateway gateway) {
+    return TestGateway.parseJson(
+        assertDoesNotThrow(
+            () ->
+                gateway.postJson(
+                    "payment-states", "", "{'idempotency_keys':['invoice-1','invoice-2']}")));
   }
 
-  /** Returns the HTTP status. Like any caller, it repeats the request after a 503. */
-  private static int sendRequest(Gateway gateway, String path, HttpRequest.Builder request)
-      throws Exception {
-    request.uri(URI.create("http://127.0.0.1:" + gateway.getHttpPort() + path));
-    AtomicInteger status = new AtomicInteger();
-    try (HttpClient http = HttpClient.newHttpClient()) {
-      Polling.waitUntil(
-          TIMEOUT,
-          () -> {
-            status.set(
-                http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
-                    .join()
-                    .statusCode());
-            return status.get() != 503;
-          });
-    }
-    return status.get();
+  private static String waitForPrefix(TestGateway gateway) throws Exception {
+    assertThat(Polling.waitUntil(TIMEOUT, () -> readStates(gateway).has("new_key_prefix")))
+        .isTrue();
+    return readStates(gateway).get("new_key_prefix").asString();
   }
 
   private static Bytes createTransfer() {

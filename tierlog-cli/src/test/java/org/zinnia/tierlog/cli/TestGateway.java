@@ -139,6 +139,15 @@ final class TestGateway implements AutoCloseable {
     return response.get();
   }
 
+  boolean hasKeyGap() {
+    URI uri = URI.create("http://127.0.0.1:" + gateway.getHttpPort() + "/metrics");
+    return !HTTP.sendAsync(
+            HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+        .join()
+        .body()
+        .contains("tierlog_gateway_key_gap 0");
+  }
+
   void stopGateway() {
     gateway.close();
   }

@@ -90,7 +90,8 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
               "the instruction that was ordered as "
                   + new InstructionId(lookUp.getMember(), lookUp.getStream(), lookUp.getSequence()),
               firstIndex,
-              counters.getNextSequence(lookUp.getStream()));
+              counters.getNextSequence(lookUp.getStream()),
+              proof.base().checkpoint().timestampMs());
       case FindBlockRequest find when !find.hasIndex() ->
           confirmClaim(
               find.getAfterTimeMs() < proof.base().checkpoint().timestampMs(),

@@ -14,16 +14,18 @@ public final class PrunedHistoryException extends TierlogException {
 
   private final long firstIndex;
   private final long firstSequence;
+  private final long horizonTimeMs;
 
   /** Names the pruned data by {@code subject}, such as "index 7". */
   public PrunedHistoryException(String subject, long firstIndex) {
-    this(subject, firstIndex, 0);
+    this(subject, firstIndex, 0, 0);
   }
 
-  PrunedHistoryException(String subject, long firstIndex, long firstSequence) {
+  PrunedHistoryException(String subject, long firstIndex, long firstSequence, long horizonTimeMs) {
     super(subject + " is below the retention horizon; the log now starts at index " + firstIndex);
     this.firstIndex = firstIndex;
     this.firstSequence = firstSequence;
+    this.horizonTimeMs = horizonTimeMs;
   }
 
   /** Returns the exception among {@code error} and its causes, if there is one. */
@@ -40,7 +42,12 @@ public final class PrunedHistoryException extends TierlogException {
   }
 
   /** Returns the first retained sequence of the stream of a look-up. */
-  long getFirstSequence() {
+  public long getFirstSequence() {
     return firstSequence;
+  }
+
+  /** Returns, for a look-up, a log time that no pruned block exceeds. */
+  public long getHorizonTimeMs() {
+    return horizonTimeMs;
   }
 }

@@ -97,6 +97,7 @@ public final class Gateway implements AutoCloseable {
       admission.getMetrics().registerCheckpoints(checkpoints::hasFailed);
       KeyIndex keys =
           new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
+      admission.getMetrics().registerKeyGap(keys::hasGap);
       WriterElection election =
           new WriterElection(
               log,

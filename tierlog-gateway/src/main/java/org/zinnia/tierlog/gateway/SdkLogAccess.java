@@ -142,6 +142,14 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   @Override
+  public CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id) {
+    return client
+        .lookUp(id)
+        .handle(
+            (_, failure) -> Optional.ofNullable(failure).flatMap(PrunedHistoryException::findIn));
+  }
+
+  @Override
   public LogEntry verifyReceipt(Bytes receipt) {
     return fileVerifier.verifyReceipt(ReceiptFile.parseJson(receipt.toArray())).getEntry();
   }

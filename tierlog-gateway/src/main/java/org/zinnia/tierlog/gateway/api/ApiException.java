@@ -35,13 +35,13 @@ public final class ApiException extends RuntimeException {
     this.kind = kind;
   }
 
-  /** {@code key} is dated before the cutoff. */
+  /** {@code key} is dated before the cutoff, or may be in pruned records that the writer lacks. */
   public static ApiException createOutcomeUnknown(String key) {
     return new ApiException(
         Kind.OUTCOME_UNKNOWN,
         "outcome unknown: the key "
             + key
-            + " is older than the gateway's retention, and may have been paid; search the member's payments for it before you pay under a new key");
+            + " is older than the gateway's retention, or the gateway has lost pruned keys, so it may have been paid; search the member's payments for it before you pay under a new key. If /v1/payment-states returns a new_key_prefix, new keys need it");
   }
 
   /** Classifies what an operation has thrown, and logs it if it is a defect. */

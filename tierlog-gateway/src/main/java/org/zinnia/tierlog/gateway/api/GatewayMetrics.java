@@ -73,6 +73,13 @@ public final class GatewayMetrics {
         hasFailed);
   }
 
+  public void registerKeyGap(BooleanSupplier hasGap) {
+    registerFlag(
+        "tierlog_gateway_key_gap",
+        "1 while the key table lacks the keys of pruned records.",
+        hasGap);
+  }
+
   /** Records a request that began at {@code startNs} on {@link System#nanoTime}. */
   public void recordRequest(String operation, String status, long startNs) {
     requestSeconds.labelValues(operation, status).observe((System.nanoTime() - startNs) / 1e9);

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
@@ -274,7 +275,12 @@ public final class GatewayService {
         unknownKeys.add(key);
       }
     }
-    return new PaymentStates(states, unknownKeys, outcomeUnknownKeys, asOf);
+    return new PaymentStates(
+        states,
+        unknownKeys,
+        outcomeUnknownKeys,
+        asOf,
+        found.gap().flatMap(KeyGap::findPrefix).orElse(null));
   }
 
   /**

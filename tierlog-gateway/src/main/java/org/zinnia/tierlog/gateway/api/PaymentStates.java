@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.api;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of many keys.
@@ -9,9 +10,11 @@ import java.util.List;
  * @param unknownKeys those without a payment in any block before {@code asOf}
  * @param outcomeUnknownKeys those that may have a payment which the gateway has forgotten, or whose
  *     outcome is pruned
+ * @param newKeyPrefix null unless the writer lacks pruned keys. None of those starts with it
  */
 public record PaymentStates(
     List<PaymentState> payments,
     List<String> unknownKeys,
     List<String> outcomeUnknownKeys,
-    Instant asOf) {}
+    Instant asOf,
+    @Nullable String newKeyPrefix) {}

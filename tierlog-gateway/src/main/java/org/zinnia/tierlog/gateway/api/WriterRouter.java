@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +17,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -104,6 +106,7 @@ public final class WriterRouter {
         store -> {
           Map<String, SavedPayment> payments = new HashMap<>();
           long cutoffMs = 0;
+          Optional<KeyGap> gap = Optional.empty();
           boolean isOwnershipProven = false;
           for (List<String> part : Lists.partition(keys, PaymentStore.MAX_PAYMENTS_PER_CALL)) {
             FoundPayments found = awaitCall(store.findPayments(part), deadlineNs);
@@ -114,11 +117,12 @@ public final class WriterRouter {
             }
             payments.putAll(found.payments());
             cutoffMs = Math.max(cutoffMs, found.cutoffMs());
+            gap = found.gap();
           }
           if (!isOwnershipProven && !payments.isEmpty()) {
             awaitCall(store.checkOwnership(), deadlineNs);
           }
-          return new FoundPayments(payments, cutoffMs);
+          return new FoundPayments(payments, cutoffMs, gap);
         },
         deadlineNs);
   }

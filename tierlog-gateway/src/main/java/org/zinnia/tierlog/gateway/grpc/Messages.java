@@ -103,6 +103,7 @@ final class Messages {
         .addAllUnknownKeys(states.unknownKeys())
         .addAllOutcomeUnknownKeys(states.outcomeUnknownKeys())
         .setAsOf(states.asOf().toString())
+        .setNewKeyPrefix(Objects.requireNonNullElse(states.newKeyPrefix(), ""))
         .build();
   }
 

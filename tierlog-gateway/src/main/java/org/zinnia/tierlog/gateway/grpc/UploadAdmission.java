@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.gateway.grpc;
 
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.WireFormat;
 import io.grpc.Context;
 import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
@@ -9,9 +12,11 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
@@ -44,10 +49,15 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
     Upload upload = UPLOAD.get();
     ServerCall.Listener<Q> listener = next.startCall(call, headers);
     upload.attachCall(call);
+    Descriptor type =
+        ((ProtoMethodDescriptorSupplier)
+                Objects.requireNonNull(call.getMethodDescriptor().getSchemaDescriptor()))
+            .getMethodDescriptor()
+            .getInputType();
     return new SimpleForwardingServerCallListener<>(listener) {
       @Override
       public void onMessage(Q message) {
-        if (hasTooManyFields((InputStream) message)) {
+        if (hasTooManyFields((InputStream) message, type)) {
           upload.refuseCall(
               Status.INVALID_ARGUMENT.withDescription(
                   "the request has more than " + MAX_FIELD_COUNT + " elements"));
@@ -65,21 +75,39 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
     };
   }
 
-  private static boolean hasTooManyFields(InputStream message) {
+  private static boolean hasTooManyFields(InputStream message, Descriptor type) {
     try {
       message.mark(Admission.MAX_REQUEST_BYTES + 1);
-      CodedInputStream fields = CodedInputStream.newInstance(message);
-      int fieldCount = 0;
-      while (fieldCount <= MAX_FIELD_COUNT
-          && !fields.isAtEnd()
-          && fields.skipField(fields.readTag())) {
-        fieldCount++;
-      }
+      int fieldCount = countElements(CodedInputStream.newInstance(message), type);
       message.reset();
       return fieldCount > MAX_FIELD_COUNT;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Counts the elements of lists and the unknown fields, also in nested messages. No type is
+   * recursive.
+   */
+  private static int countElements(CodedInputStream input, Descriptor type) throws IOException {
+    int count = 0;
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
+      boolean isKnown =
+          field != null && field.getLiteType().getWireType() == WireFormat.getTagWireType(tag);
+      if (!isKnown || field.isRepeated()) {
+        count++;
+      }
+      if (isKnown && field.getType() == FieldDescriptor.Type.MESSAGE) {
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        count += countElements(input, field.getMessageType());
+        input.popLimit(outerLimit);
+      } else if (!input.skipField(tag)) {
+        break;
+      }
+    }
+    return count;
   }
 
   /**

@@ -136,7 +136,7 @@ record SubmitApi(
           case OUTCOME_UNKNOWN -> throw ApiException.createOutcomeUnknown(key);
           case FUTURE_KEY ->
               throw new IllegalArgumentException(
-                  "the key %s is a UUIDv7 whose time is over %d minutes in the future; check the caller's clock"
+                  "the key %s is a UUIDv7 whose time is over %d minutes in the future by the log's time; check the caller's clock"
                       .formatted(key, DatedKeys.MAX_CLOCK_SKEW.toMinutes()));
           case WRONG_APPLICATION ->
               throw new IllegalArgumentException(

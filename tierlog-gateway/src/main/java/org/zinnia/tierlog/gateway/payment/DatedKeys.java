@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * so a gateway can forget the keys below a cutoff and still recognise their retries.
  */
 public final class DatedKeys {
-  /** How far a new key's time may be ahead of both the log's and the gateway's. */
+  /** How far a new key's time may be ahead of the log's. */
   public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
 
   static final long MAX_TIME_MS = (1L << 48) - 1;

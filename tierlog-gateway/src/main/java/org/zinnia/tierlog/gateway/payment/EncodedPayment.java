@@ -12,6 +12,14 @@ record EncodedPayment(
   /** Identifies a pending checkpoint record. No caller's key has an outer space. */
   static final String CHECKPOINT_KEY = " ";
 
+  /** Identifies a pending record of a key prefix. */
+  static final String PREFIX_KEY = " prefix";
+
+  static EncodedPayment encodeKeyPrefix(String prefix, long timestampMs) {
+    return new EncodedPayment(
+        PREFIX_KEY, GatewayRecord.encodeKeyPrefix(prefix, timestampMs), Bytes.EMPTY, null, false);
+  }
+
   static EncodedPayment encodeCutoff(long cutoffMs) {
     return new EncodedPayment(
         CUTOFF_KEY, GatewayRecord.encodeCutoff(cutoffMs), Bytes.EMPTY, null, false);

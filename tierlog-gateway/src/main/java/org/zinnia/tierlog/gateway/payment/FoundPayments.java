@@ -1,15 +1,19 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The result of a look-up of several keys.
  *
  * @param cutoffMs that of the {@link DatedKeys} at the time of the look-up
  */
-public record FoundPayments(Map<String, SavedPayment> payments, long cutoffMs) {
+public record FoundPayments(
+    Map<String, SavedPayment> payments, long cutoffMs, Optional<KeyGap> gap) {
   /** Returns whether {@code key} may have a payment that the gateways have forgotten. */
   public boolean isOutcomeUnknown(String key) {
-    return !payments.containsKey(key) && DatedKeys.isDatedBefore(key, cutoffMs);
+    return !payments.containsKey(key)
+        && (DatedKeys.isDatedBefore(key, cutoffMs)
+            || gap.filter(skipped -> skipped.mayHoldKey(key, /* isMessage= */ false)).isPresent());
   }
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -57,6 +58,8 @@ public record GatewayRecord(
 
     /** Holds the digest of a {@link CheckpointFile}. */
     CHECKPOINT('K'),
+    /** Announces a prefix that no earlier key has, for a table with a {@link KeyGap}. */
+    KEY_PREFIX('N'),
     /** Releases before 0.4.0 fenced a stream with the last three kinds, which hold no key. */
     CLAIM('C'),
 
@@ -77,7 +80,7 @@ public record GatewayRecord(
         }
       }
       throw new IllegalArgumentException(
-          "record kind is " + code + ", expected P, M, I, X, T, K, C, F or R");
+          "record kind is " + code + ", expected P, M, I, X, T, K, N, C, F or R");
     }
   }
 
@@ -110,6 +113,26 @@ public record GatewayRecord(
     return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs)
         .writeLong(RANDOM.nextLong())
         .toBytes();
+  }
+
+  static Bytes encodeKeyPrefix(String prefix, long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.KEY_PREFIX, timestampMs)
+        .writeFixedBytes(Bytes.encodeUtf8(prefix))
+        .toBytes();
+  }
+
+  /** Returns empty unless {@code instruction} is a {@link Kind#KEY_PREFIX}. */
+  static Optional<String> parseKeyPrefix(Bytes instruction) {
+    if (instruction.getLength() != ENVELOPE_BYTES + KeyGap.PREFIX_LENGTH
+        || !hasMagicAt(instruction, 0)
+        || instruction.getByte(MAGIC.getLength()) != Kind.KEY_PREFIX.code) {
+      return Optional.empty();
+    }
+    return Optional.of(
+            new String(
+                instruction.slice(ENVELOPE_BYTES, KeyGap.PREFIX_LENGTH).toArray(),
+                StandardCharsets.US_ASCII))
+        .filter(prefix -> prefix.matches("[0-9a-f-]+"));
   }
 
   static Bytes encodeCheckpoint(Bytes digest, long timestampMs) {

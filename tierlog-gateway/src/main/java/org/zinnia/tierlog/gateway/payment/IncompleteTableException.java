@@ -14,7 +14,7 @@ final class IncompleteTableException extends IllegalStateException {
     super(
         cause
             + ". This gateway does not become the writer until the block is restored, its --checkpoints has"
-            + " a checkpoint that covers it, or its --data is replaced by a copy from a stopped gateway of the member that can");
+            + " a checkpoint that covers it, or its --data is replaced by a copy from a stopped gateway of the member that can. If the record is pruned, it soon goes on without its key");
     this.missingId = missingId;
   }
 

@@ -14,9 +14,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -39,6 +41,9 @@ public final class KeyCheckpoints {
   public interface ReceiptAccess extends LogAccess {
     /** Returns the log's retention period, or empty if it keeps everything. */
     Optional<Duration> findLogRetention();
+
+    /** Returns the proven horizon if {@code id} is below it, and otherwise empty. */
+    CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id);
 
     /** Returns a receipt file of an ordered instruction, which needs only the genesis. */
     CompletableFuture<Bytes> fetchReceipt(InstructionId id);
@@ -144,24 +149,34 @@ public final class KeyCheckpoints {
   }
 
   /**
-   * Adds the keys of a checkpoint that covers {@code missingId} to the table, and returns false if
+   * Returns the gap that starts at {@code missingId}, or empty unless that is proven pruned. It
+   * blocks.
+   */
+  Optional<KeyGap> findGap(InstructionId missingId) {
+    return log.findHorizonAbove(missingId)
+        .join()
+        .map(horizon -> KeyGap.fromHorizon(missingId.stream(), horizon));
+  }
+
+  /**
+   * Adds the keys of a checkpoint that {@code isUseful} accepts to the table, and returns false if
    * there is none. It blocks.
    */
-  boolean tryRestore(InstructionId missingId, CheckpointSource writer) {
+  boolean tryRestore(Predicate<TableSummary> isUseful, CheckpointSource writer) {
     try {
-      if (tryRestoreOwnFile(missingId)) {
+      if (tryRestoreOwnFile(isUseful)) {
         return true;
       }
       directory.copyFrom(writer);
-      return tryRestoreOwnFile(missingId);
+      return tryRestoreOwnFile(isUseful);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the checkpoints of the key table: " + e, e);
     }
   }
 
-  private boolean tryRestoreOwnFile(InstructionId missingId) throws IOException {
+  private boolean tryRestoreOwnFile(Predicate<TableSummary> isUseful) throws IOException {
     for (CheckpointFile file : directory.listFiles()) {
-      TableSummary coverage = findVerifiedCoverage(file, missingId);
+      TableSummary coverage = findVerifiedCoverage(file, isUseful);
       if (coverage != null) {
         Bytes digest = readOrderedDigest(file);
         table.mergeRows(coverage, consumer -> file.readRows(consumer).equals(digest));
@@ -172,12 +187,11 @@ public final class KeyCheckpoints {
     return false;
   }
 
-  private @Nullable TableSummary findVerifiedCoverage(CheckpointFile file, InstructionId missingId)
-      throws IOException {
+  private @Nullable TableSummary findVerifiedCoverage(
+      CheckpointFile file, Predicate<TableSummary> isUseful) throws IOException {
     try {
       TableSummary coverage = readCoverage(file);
-      if (coverage.nextSequences().getOrDefault((long) missingId.stream(), 0L)
-          <= missingId.sequence()) {
+      if (!isUseful.test(coverage)) {
         return null;
       }
       Checks.checkArgument(
@@ -215,7 +229,8 @@ public final class KeyCheckpoints {
         nextSequences,
         summary.writeCount(),
         summary.cutoffMs(),
-        Optional.of(TableAnchor.fromEntry(entry, log.getCertifiedTimeMs(), header.logTerm())));
+        Optional.of(TableAnchor.fromEntry(entry, log.getCertifiedTimeMs(), header.logTerm())),
+        summary.gap());
   }
 
   private Bytes readOrderedDigest(CheckpointFile file) throws IOException {

@@ -6,10 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -19,6 +22,9 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 public final class KeyIndex {
   private static final Logger LOGGER = System.getLogger(KeyIndex.class.getName());
 
+  /** How long a candidate looks for a gateway that has the pruned keys, before it skips them. */
+  private static final Duration GAP_DELAY = Duration.ofSeconds(15);
+
   private final LogAccess log;
   private final StreamSet writableStreams;
   private final int member;
@@ -27,6 +33,9 @@ public final class KeyIndex {
   private final CutoffPolicy cutoffs;
   private final Optional<KeyCheckpoints> checkpoints;
   private volatile boolean isUpToDate;
+
+  /** Since when the table has lacked a record, and this gateway has had no writer to ask. */
+  private volatile OptionalLong incompleteSinceNs = OptionalLong.empty();
 
   public KeyIndex(
       LogAccess log, int member, KeyTable table, MessageCipher cipher, Duration retention) {
@@ -82,24 +91,68 @@ public final class KeyIndex {
     return table.findStall();
   }
 
-  /** Reads the keys that other processes have saved. No writer may be using the table. */
-  public void updateTable() {
-    updateTable(CheckpointSource.NONE);
+  /** Returns whether the table has skipped pruned records. */
+  public boolean hasGap() {
+    return table.getGap().isPresent();
   }
 
-  /** Like {@link #updateTable()}, and takes a checkpoint from {@code writer} if it needs one. */
+  /**
+   * Reads the keys that other processes have saved, and skips pruned records that no checkpoint
+   * covers. No writer may be using the table.
+   */
+  public void updateTable() {
+    while (true) {
+      try {
+        completeTable(CheckpointSource.NONE);
+        incompleteSinceNs = OptionalLong.empty();
+        return;
+      } catch (IncompleteTableException e) {
+        long startNs = incompleteSinceNs.orElseGet(System::nanoTime);
+        incompleteSinceNs = OptionalLong.of(startNs);
+        if (checkpoints.isEmpty() || System.nanoTime() - startNs < GAP_DELAY.toNanos()) {
+          throw e;
+        }
+        skipRecords(e.getMissingId().flatMap(checkpoints.get()::findGap).orElseThrow(() -> e));
+      }
+    }
+  }
+
+  /** Like {@link #updateTable()}, but takes a checkpoint from {@code writer}, and skips nothing. */
   public void updateTable(CheckpointSource writer) {
+    incompleteSinceNs = OptionalLong.empty();
+    completeTable(writer);
+  }
+
+  private void completeTable(CheckpointSource writer) {
     while (true) {
       try {
         readMissingRecords();
-        return;
+        Optional<KeyGap> gap = table.getGap();
+        if (gap.isEmpty() || !tryRestore(gap.get()::isFilledBy, writer)) {
+          return;
+        }
       } catch (IncompleteTableException e) {
-        if (checkpoints.isEmpty()
-            || !checkpoints.get().tryRestore(e.getMissingId().orElseThrow(() -> e), writer)) {
+        InstructionId missingId = e.getMissingId().orElseThrow(() -> e);
+        if (!tryRestore(summary -> summary.coversRecord(missingId), writer)) {
           throw e;
         }
       }
     }
+  }
+
+  private boolean tryRestore(Predicate<TableSummary> isUseful, CheckpointSource writer) {
+    return checkpoints.isPresent() && checkpoints.get().tryRestore(isUseful, writer);
+  }
+
+  private void skipRecords(KeyGap gap) {
+    LOGGER.log(
+        Logger.Level.WARNING,
+        "skipping pruned records below index "
+            + gap.endIndex()
+            + ", which no checkpoint covers; an unknown key that they may hold gets outcome_unknown");
+    table.setGap(table.getGap().map(gap::addGap).orElse(gap));
+    gap.endSequences()
+        .forEach((stream, end) -> table.addRows(List.of(), Map.of(stream.intValue(), end)));
   }
 
   /** Starts a checkpoint of the table if one is due, without blocking. Only the writer calls it. */

@@ -151,6 +151,7 @@ final class KeyRecovery {
     table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast()));
     records.forEach(
         entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
+    KeyGap.recordPrefixes(table, records);
     addLatestRows(
         (records.size() >= MIN_PARALLEL_RECORDS ? records.parallelStream() : records.stream())
             .map(this::createRow)

@@ -7,9 +7,9 @@ import java.util.OptionalLong;
 
 /**
  * An index of a prefix of each of the gateway's streams. It has every key of those records, except
- * for {@link DatedKeys} below its cutoff. It is derived from the log, so it may lose any suffix of
- * its updates, or all of them. Any thread may call {@link #findPayments}, and one at a time the
- * other methods.
+ * for {@link DatedKeys} below its cutoff and the keys of its {@link KeyGap}. It is derived from the
+ * log, so it may lose any suffix of its updates, or all of them. Any thread may call {@link
+ * #findPayments}, and one at a time the other methods.
  */
 public interface KeyTable {
   /**
@@ -36,6 +36,11 @@ public interface KeyTable {
 
   /** Precedes the other updates for the records up to {@code anchor}, and is stored with them. */
   void raiseAnchor(TableAnchor anchor);
+
+  Optional<KeyGap> getGap();
+
+  /** Precedes the call of {@link #addRows} that skips the gap's records, and is stored with it. */
+  void setGap(KeyGap gap);
 
   /** Atomically stores {@code rows}, in their order, and sets the next sequence of some streams. */
   void addRows(List<Row> rows, Map<Integer, Long> nextSequences);

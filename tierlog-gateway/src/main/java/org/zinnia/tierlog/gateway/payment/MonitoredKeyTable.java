@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.application.Row;
 
 /**
  * Times the operations of a {@link KeyTable} that use its disk, which may hang instead of failing.
@@ -62,6 +63,16 @@ final class MonitoredKeyTable implements KeyTable {
   @Override
   public void raiseAnchor(TableAnchor anchor) {
     table.raiseAnchor(anchor);
+  }
+
+  @Override
+  public Optional<KeyGap> getGap() {
+    return table.getGap();
+  }
+
+  @Override
+  public void setGap(KeyGap gap) {
+    table.setGap(gap);
   }
 
   @Override

@@ -145,7 +145,8 @@ public final class PaymentWriter {
     }
     Map<String, SavedPayment> tableRows = readTable(() -> lookUps.completeLookUp(prepared.lookUp));
     boolean wasIdle = pendingPayments.isEmpty();
-    long nowMs = Math.max(log.getCertifiedTimeMs(), log.getHostTimeMs());
+    // No clock but the log's may admit a dated key, since a KeyGap bounds its keys by that one.
+    long nowMs = log.getCertifiedTimeMs();
     Hash jarSha256 = log.findJarSha256();
     List<CompletableFuture<SubmitResult>> results = new ArrayList<>(prepared.payments.size());
     for (int i = 0; i < prepared.payments.size(); i++) {
@@ -179,6 +180,11 @@ public final class PaymentWriter {
     return table.getCutoffMs();
   }
 
+  /** Returns the records whose keys {@link #findPayment} misses. */
+  public Optional<KeyGap> getGap() {
+    return table.getGap();
+  }
+
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
     while (!unsentPayments.isEmpty() && !termination.isDone()) {
@@ -204,6 +210,7 @@ public final class PaymentWriter {
       // This write lets an idle writer notice a disk that hangs.
       table.addRows(List.of(), Map.of());
       proposeCutoff();
+      proposeKeyPrefix();
     }
   }
 
@@ -303,7 +310,13 @@ public final class PaymentWriter {
   private Optional<SubmitResult> findRefusal(
       EncodedPayment payment, boolean matchesApplication, long nowMs) {
     String key = payment.key();
-    if (DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
+    KeyGap gap = table.getGap().orElse(null);
+    // Repeating a rejection is harmless.
+    boolean mayBeInGap =
+        gap != null
+            && !RejectionRecord.isRejectionKey(key)
+            && gap.mayHoldKey(key, payment.isMessage());
+    if (mayBeInGap || DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
       return Optional.of(SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN));
     }
     if (!matchesApplication) {
@@ -323,6 +336,17 @@ public final class PaymentWriter {
               cutoffMs -> {
                 var _ = enqueuePayment(EncodedPayment.encodeCutoff(cutoffMs));
               });
+    }
+  }
+
+  /**
+   * A prefix is ordered, so that it also holds at every successor that has the records after it.
+   */
+  private void proposeKeyPrefix() {
+    if (table.getGap().filter(gap -> gap.findPrefix().isEmpty()).isPresent()
+        && !pendingPayments.containsKey(EncodedPayment.PREFIX_KEY)) {
+      var _ =
+          enqueuePayment(EncodedPayment.encodeKeyPrefix(KeyGap.drawPrefix(), log.estimateTimeMs()));
     }
   }
 
@@ -401,6 +425,9 @@ public final class PaymentWriter {
     if (rows.removeIf(row -> row.key().equals(EncodedPayment.CUTOFF_KEY))) {
       entries.forEach(
           entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
+    }
+    if (rows.removeIf(row -> row.key().equals(EncodedPayment.PREFIX_KEY))) {
+      KeyGap.recordPrefixes(table, entries);
     }
     // The callers need not wait for this: a table that lacks the rows is completed from the log.
     lookUps.addRows(rows, Map.of(state.stream, state.verifiedSequence));

@@ -72,6 +72,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private final Map<Long, Long> nextSequences = new TreeMap<>();
   private Optional<TableAnchor> anchor = Optional.empty();
   private Optional<LegacyTable> legacyTable = Optional.empty();
+  private volatile Optional<KeyGap> gap = Optional.empty();
   private long writeCount;
   private volatile boolean isClosing;
   private long cutoffMs;
@@ -173,6 +174,16 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   @Override
+  public Optional<KeyGap> getGap() {
+    return gap;
+  }
+
+  @Override
+  public void setGap(KeyGap newGap) {
+    gap = Optional.of(newGap);
+  }
+
+  @Override
   public void addRows(List<Row> rows, Map<Integer, Long> sequences) {
     try (WriteBatch batch = new WriteBatch()) {
       for (Row row : rows) {
@@ -214,6 +225,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     }
     nextSequences.clear();
     anchor = Optional.empty();
+    gap = Optional.empty();
     cutoffMs = 0;
     deleteRows(RowCodec.FIRST_ROW_KEY, RowCodec.SUMMARY_KEY);
   }
@@ -319,6 +331,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       clearTable();
       throw new IOException("a checkpoint has changed while it was read");
     }
+    gap = KeyGap.mergeTables(createSummary(), other);
     other.nextSequences().forEach((stream, next) -> nextSequences.merge(stream, next, Math::max));
     writeLaterRows(rows);
   }
@@ -363,10 +376,14 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   }
 
   private void writeWithSummary(WriteBatch batch) throws RocksDBException {
-    TableSummary summary = new TableSummary(owner, nextSequences, ++writeCount, cutoffMs, anchor);
-    batch.put(RowCodec.SUMMARY_KEY, summary.toBytes().toArray());
+    writeCount++;
+    batch.put(RowCodec.SUMMARY_KEY, createSummary().toBytes().toArray());
     batch.merge(RowCodec.WRITE_COUNT_KEY, encodeCount(1));
     database.write(settings.getWriteOptions(), batch);
+  }
+
+  private TableSummary createSummary() {
+    return new TableSummary(owner, nextSequences, writeCount, cutoffMs, anchor, gap);
   }
 
   private void loadSummaries() throws RocksDBException {
@@ -385,6 +402,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       checkOwner(summary.owner());
       nextSequences.putAll(summary.nextSequences());
       anchor = summary.anchor();
+      gap = summary.gap();
       writeCount = summary.writeCount();
       cutoffMs = summary.cutoffMs();
     }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -19,7 +20,8 @@ record TableSummary(
     Map<Long, Long> nextSequences,
     long writeCount,
     long cutoffMs,
-    Optional<TableAnchor> anchor)
+    Optional<TableAnchor> anchor,
+    Optional<KeyGap> gap)
     implements Encodable {
   static final int MAX_OWNER_BYTES = 256;
 
@@ -29,7 +31,12 @@ record TableSummary(
         decodeMap(decoder),
         decoder.readLong(),
         decoder.readLong(),
-        decoder.readList(1, TableAnchor::decode).stream().findAny());
+        decoder.readList(1, TableAnchor::decode).stream().findAny(),
+        decoder.hasRemaining() ? Optional.of(KeyGap.decode(decoder)) : Optional.empty());
+  }
+
+  boolean coversRecord(InstructionId id) {
+    return id.sequence() < nextSequences.getOrDefault((long) id.stream(), 0L);
   }
 
   static Map<Long, Long> decodeMap(Decoder decoder) {
@@ -48,5 +55,6 @@ record TableSummary(
         .writeLong(writeCount)
         .writeLong(cutoffMs)
         .writeList(anchor.stream().toList(), Encoder::write);
+    gap.ifPresent(encoder::write);
   }
 }

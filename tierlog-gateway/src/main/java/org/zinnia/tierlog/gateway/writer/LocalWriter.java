@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.PaymentWriter;
@@ -171,11 +172,14 @@ final class LocalWriter implements PaymentStore {
       var _ = payments.computeIfAbsent(key, _ -> writer.findPayment(key).orElse(null));
     }
     long cutoffMs = writer.getCutoffMs();
+    Optional<KeyGap> gap = writer.getGap();
     return combineFutures(payments.values(), call)
         .thenApply(
             _ ->
                 new FoundPayments(
-                    Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)), cutoffMs));
+                    Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)),
+                    cutoffMs,
+                    gap));
   }
 
   private void runOrFail(Runnable task) {

@@ -8,10 +8,12 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
@@ -114,14 +116,16 @@ final class PeerMessages {
   static void encodeFound(Encoder encoder, FoundPayments found) {
     encoder
         .writeList(found.payments().entrySet(), PeerMessages::encodeRow)
-        .writeLong(found.cutoffMs());
+        .writeLong(found.cutoffMs())
+        .writeOptional(found.gap().orElse(null));
   }
 
   static FoundPayments decodeFound(Decoder decoder) {
     return new FoundPayments(
         ImmutableMap.copyOf(
             decoder.readList(PaymentStore.MAX_PAYMENTS_PER_CALL, PeerMessages::decodeRow)),
-        decoder.readLong());
+        decoder.readLong(),
+        Optional.ofNullable(decoder.readOptional(KeyGap::decode)));
   }
 
   private static void encodeRow(Encoder encoder, Map.Entry<String, SavedPayment> row) {

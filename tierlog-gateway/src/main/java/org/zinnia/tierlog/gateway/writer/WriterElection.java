@@ -20,6 +20,7 @@ import javax.net.ssl.SSLException;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.CheckpointSource;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyTableException;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
@@ -208,7 +209,8 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     long readinessDeadlineNs = createReadinessDeadlineNs();
     try (RemoteWriter remote = new RemoteWriter(writer, identity)) {
       // A new writer answers pings at once, and other calls when it has recovered its keys.
-      CompletableFuture<?> firstAnswer = remote.findPayments(List.of());
+      CompletableFuture<FoundPayments> firstAnswer = remote.findPayments(List.of());
+      long firstUpdateNs = nextTableUpdateNs;
       while (!termination.isDone()) {
         boolean isWriterReady = remote.fetchReadiness().join();
         hasReachedWriter = true;
@@ -228,6 +230,20 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           currentWriter.complete(new Writer(generation, remote));
         }
 
+        boolean hasAllKeys =
+            nextTableUpdateNs != firstUpdateNs
+                && tableUpdate.isDone()
+                && keys.isUpToDate()
+                && !keys.hasGap();
+        if (hasAllKeys
+            && firstAnswer.isDone()
+            && firstAnswer.join().gap().isPresent()
+            && findFailure().isEmpty()) {
+          LOGGER.log(
+              Logger.Level.WARNING,
+              "the writer, " + writer + ", lacks pruned keys that this gateway has");
+          break;
+        }
         updateTableIfDue(remote);
         waitForEvent(PING_INTERVAL, termination);
       }

@@ -34,7 +34,8 @@ class MessagesTest {
             Limits.MAX_COUNTER,
             Outcome.RESERVATION_MISMATCH.toOutcomeCode());
     PaymentStates states =
-        new PaymentStates(Collections.nCopies(20_000, state), List.of(), List.of(), Instant.EPOCH);
+        new PaymentStates(
+            Collections.nCopies(20_000, state), List.of(), List.of(), Instant.EPOCH, null);
     AccountBalances balances =
         AccountBalances.newBuilder()
             .setAccount("9999:99999")

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -413,7 +414,8 @@ class FinalAnswersTest {
                     .thenCombine(
                         CompletableFuture.completedFuture(writer.getCutoffMs()),
                         (rows, cutoffMs) ->
-                            new FoundPayments(ImmutableMap.copyOf(rows), cutoffMs)));
+                            new FoundPayments(
+                                ImmutableMap.copyOf(rows), cutoffMs, Optional.empty())));
       }
 
       @Override

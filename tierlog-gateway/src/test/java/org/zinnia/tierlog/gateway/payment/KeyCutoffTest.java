@@ -194,10 +194,11 @@ class KeyCutoffTest {
     assertThat(submitKey(process, key)).isEqualTo(Status.FUTURE_KEY);
     assertThat(log.listPaidKeys()).isEmpty();
 
-    process.clockErrorMs = 1;
+    process.clockErrorMs = YEAR_MS;
+    assertThat(submitKey(process, key)).isEqualTo(Status.FUTURE_KEY);
+    advanceTime(process, 1);
     assertThat(submitKey(process, key)).isEqualTo(Status.SAVED);
-
-    process.clockErrorMs = 0;
+    process.clockErrorMs = -YEAR_MS;
     assertThat(submitKey(process, key)).isEqualTo(Status.REPLAYED);
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.zinnia.tierlog.application.Row;
 
 /** A key table that can lose a suffix of its updates. */
 final class MemoryKeyTable implements KeyTable {
@@ -15,6 +16,7 @@ final class MemoryKeyTable implements KeyTable {
   private final List<Consumer<MemoryKeyTable>> updates = new ArrayList<>();
 
   private Optional<TableAnchor> anchor = Optional.empty();
+  private Optional<KeyGap> gap = Optional.empty();
   private long maxCutoffMs;
 
   /** Runs before each update. */
@@ -43,6 +45,16 @@ final class MemoryKeyTable implements KeyTable {
   @Override
   public long getNextSequence(int stream) {
     return nextSequences.getOrDefault(stream, 0L);
+  }
+
+  @Override
+  public Optional<KeyGap> getGap() {
+    return gap;
+  }
+
+  @Override
+  public void setGap(KeyGap newGap) {
+    applyUpdate(table -> table.gap = Optional.of(newGap));
   }
 
   @Override
@@ -99,6 +111,7 @@ final class MemoryKeyTable implements KeyTable {
           table.rowsByKey.clear();
           table.nextSequences.clear();
           table.anchor = Optional.empty();
+          table.gap = Optional.empty();
           table.maxCutoffMs = 0;
         });
   }
