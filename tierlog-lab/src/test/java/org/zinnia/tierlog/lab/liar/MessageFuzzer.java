@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -60,6 +61,7 @@ public final class MessageFuzzer implements Observer {
   /** One in this many of a replica's own messages is preceded by a mutant. */
   private final int mutationPeriod;
 
+  private Network observerNetwork = (_, _) -> {};
   private boolean isEnabled = true;
   private int sweptSampleCount;
 
@@ -76,6 +78,30 @@ public final class MessageFuzzer implements Observer {
   /** Returns the hooks of the machine of {@code member}, which is in the coalition. */
   public ServerHooks createHooks(int member) {
     return new MemberHooks(member);
+  }
+
+  /** Returns the hooks of an observer that sends each of the coalition's mutants as its own. */
+  public ServerHooks createObserverHooks() {
+    List<Consumer<Network>> pendingSends = new ArrayList<>();
+    observerNetwork =
+        (receivers, mutant) -> pendingSends.add(network -> network.multicast(receivers, mutant));
+    return new ServerHooks() {
+      private Network network;
+
+      @Override
+      public Network decorateNetwork(Network realNetwork) {
+        network = realNetwork;
+        pendingSends.clear();
+        return realNetwork;
+      }
+
+      @Override
+      public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+        pendingSends.forEach(send -> send.accept(network));
+        pendingSends.clear();
+        return Math.min(replica.poll(), nowMs + INTERVAL_MS);
+      }
+    };
   }
 
   public void setEnabled(boolean isEnabled) {
@@ -235,6 +261,7 @@ public final class MessageFuzzer implements Observer {
         if (mutant != null) {
           AccessorCheck.checkValue(mutant);
           network.multicast(receivers, mutant);
+          observerNetwork.multicast(receivers, mutant);
           coveredTargets.addAll(changedFields);
           coveredTargets.add(MessageSchema.formatType(mutant.getClass()));
           coveredTargets.add(MessageSchema.formatType(unwrapMessage(mutant).getClass()));

@@ -117,6 +117,12 @@ final class FuzzRun {
               List.of(
                   NodeIds.listObserverIds(liars.getFirst()).getFirst(),
                   NodeIds.getStandbyId(honestMember)));
+      int index = spec.memberCount();
+      spec =
+          spec.withMachine(
+              index,
+              new ClusterSpec.MachineSpec(
+                  spec.machines().get(index).member(), fuzzer.createObserverHooks(), false));
     }
   }
 
@@ -174,7 +180,7 @@ final class FuzzRun {
     restartAll(Machine::cutPower);
   }
 
-  /** A liar feeds its own observer, and receives the standby's record. */
+  /** A liar feeds its own observer, which sends mutants too, and receives the standby's record. */
   private void promoteStandby() {
     SimulatedObservers observers = new SimulatedObservers(cluster);
     resetsDenylists = false;
