@@ -43,6 +43,19 @@ A replacement already voted and served after its snapshot, but `/readyz` was the
 would have let existing scripts wipe the next disk too soon. It keeps its meaning, and `/readyz?exclude=history` is new. Backfilling the newest blocks first was not built: their runs and outcomes
 need the state below them, which no peer keeps without a retention period.
 
+## Boundaries stay
+
+A new client, a new disk and each receipt start from the genesis, so every replica must be able to supply every boundary. `EpochChainBenchmark` measured what that costs, in one run each on a shared machine:
+
+| Epochs | Loading at a start | Heap | Finding a height's epoch: by a scan, and now by a binary search |
+|---|---|---|---|
+| 3,650, or ten years by default | 42 ms | 2.7 MB | 25 and 1.6 µs |
+| 100,000 | 233-272 ms | 75 MB | 359 and 1.6 µs |
+
+That search runs on the protocol thread, and peers' messages cause it, so it was changed. `ApplicationHistory` still scans the boundaries for a read of a balance or an outcome, on a read thread.
+Keeping old boundaries only in a file would bound the heap but not the disk, and would add a file that needs repair, and disk reads to the protocol thread. It was rejected on paper for 0.3 MB a year.
+Bounding the disk needs certificates that skip epochs, which would change the receipt format and every verifier.
+
 ## Alias heights stay
 
 Batches are already fetched by hash. Fetching blocks that way too would remove the alias heights of the sweep. But a block whose certificate and successor are lost on every

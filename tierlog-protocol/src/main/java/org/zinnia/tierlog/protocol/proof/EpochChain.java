@@ -175,10 +175,17 @@ public final class EpochChain {
 
   /** Returns the epoch of the block that follows {@code height}, as far as the chain shows. */
   public Epoch getEpochAfter(long height) {
-    return getEpoch(
-        state.boundaries().stream()
-            .filter(boundary -> boundary.checkpoint().height() <= height)
-            .count());
+    List<OrderCertificate> boundaries = state.boundaries();
+    int low = 0;
+    for (int high = boundaries.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (boundaries.get(middle).checkpoint().height() <= height) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return getEpoch(low);
   }
 
   /** Returns the boundary that has added a known member, or the genesis for a founder. */
