@@ -182,22 +182,32 @@ public final class RowPage {
     return Arrays.copyOfRange(data, offset, offset + getValueLength(row));
   }
 
-  /** Returns whether {@code slot} has a value of {@link LongCodec#COMPACT_BYTES}. */
-  public boolean hasCompactLong(int slot) {
-    return hasRow(slot) && getValueLength(countRowsBelow(slot)) == LongCodec.COMPACT_BYTES;
+  /**
+   * Returns the offset of the value in {@code slot} if it has {@link LongCodec#COMPACT_BYTES}, or
+   * else -1.
+   */
+  public int findCompactOffset(int slot) {
+    return rowCount == SLOT_COUNT && width == LongCodec.COMPACT_BYTES
+        ? valuesOffset + slot * LongCodec.COMPACT_BYTES
+        : searchCompactOffset(slot);
   }
 
-  /** Requires {@link #hasCompactLong}. */
-  public long getCompactLong(int slot) {
-    int offset = getValueOffset(countRowsBelow(slot));
+  private int searchCompactOffset(int slot) {
+    int row = countRowsBelow(slot);
+    return hasRow(slot) && getValueLength(row) == LongCodec.COMPACT_BYTES
+        ? getValueOffset(row)
+        : -1;
+  }
+
+  /** {@code offset} is a result of {@link #findCompactOffset}. */
+  public long getCompactLong(int offset) {
     return ((long) (short) SHORT.get(data, offset) << Integer.SIZE)
         | Integer.toUnsignedLong((int) INT.get(data, offset + Short.BYTES));
   }
 
-  /** Requires {@link #hasCompactLong} and {@link LongCodec#isCompact}. */
-  public void setCompactLong(int slot, long value) {
+  /** Requires a result of {@link #findCompactOffset}, and {@link LongCodec#isCompact}. */
+  public void setCompactLong(int offset, long value) {
     checkMutable();
-    int offset = getValueOffset(countRowsBelow(slot));
     SHORT.set(data, offset, (short) (value >> Integer.SIZE));
     INT.set(data, offset + Short.BYTES, (int) value);
   }

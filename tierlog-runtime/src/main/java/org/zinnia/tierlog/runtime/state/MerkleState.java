@@ -1,8 +1,9 @@
 package org.zinnia.tierlog.runtime.state;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.LongCodec;
@@ -29,9 +30,10 @@ public final class MerkleState {
   private final PageCache cache = new PageCache();
 
   /**
-   * Copies that only {@link #cache} has so far. In key order, their paths cost fewer cache misses.
+   * By table id: copies that only {@link #cache} has so far. They are linked as late as possible,
+   * since their paths cost fewer cache misses together and in key order.
    */
-  private final List<RowPage> unlinkedPages = new ArrayList<>();
+  private final Map<Integer, List<RowPage>> unlinkedPages = new HashMap<>();
 
   private @Nullable TrieNode root;
 
@@ -60,17 +62,17 @@ public final class MerkleState {
     }
     if (page == null) {
       page = RowPage.createEmpty(RowPage.createStem(table, key));
-      root = PageTrie.insertPage(linkPages(), page);
+      root = PageTrie.insertPage(linkPages(table), page);
       cache.addPage(page);
     } else if (page.isFrozen()) {
-      page = copyPage(page);
+      page = copyPage(table, page);
     }
     if (value != null) {
       page.putValue(slot, value);
     } else {
       page.removeValue(slot);
       if (page.isEmpty()) {
-        root = PageTrie.removePage(Objects.requireNonNull(linkPages()), page.getStem());
+        root = PageTrie.removePage(Objects.requireNonNull(linkPages(table)), page.getStem());
         cache.replacePage(page, null);
       }
     }
@@ -80,11 +82,14 @@ public final class MerkleState {
   /** See {@link State#getLong}. */
   public long getLong(Table table, long key, long defaultValue) {
     RowPage page = table.keyBytes() == Long.BYTES ? cache.findPage(table, key) : null;
-    if (page != null && page.hasCompactLong(RowPage.getSlot(key))) {
-      return page.getCompactLong(RowPage.getSlot(key));
-    }
-    if (page != null && !page.hasRow(RowPage.getSlot(key))) {
-      return defaultValue;
+    if (page != null) {
+      int offset = page.findCompactOffset(RowPage.getSlot(key));
+      if (offset >= 0) {
+        return page.getCompactLong(offset);
+      }
+      if (!page.hasRow(RowPage.getSlot(key))) {
+        return defaultValue;
+      }
     }
     byte[] value = getValue(table, LongCodec.encodeKey(key));
     return value == null ? defaultValue : LongCodec.decodeValue(value);
@@ -95,15 +100,16 @@ public final class MerkleState {
    * any other case it returns {@link #NOT_REPLACED}, and the caller uses {@link #replaceValue}.
    */
   public long tryReplaceLong(Table table, long key, long value) {
-    RowPage page = findCompactPage(table, key);
-    if (page == null || !LongCodec.isCompact(value)) {
+    RowPage page = table.keyBytes() == Long.BYTES ? cache.findPage(table, key) : null;
+    int offset = page == null ? -1 : page.findCompactOffset(RowPage.getSlot(key));
+    if (page == null || offset < 0 || !LongCodec.isCompact(value)) {
       return NOT_REPLACED;
     }
     if (page.isFrozen()) {
-      page = copyPage(page);
+      page = copyPage(table, page);
     }
-    long previous = page.getCompactLong(RowPage.getSlot(key));
-    page.setCompactLong(RowPage.getSlot(key), value);
+    long previous = page.getCompactLong(offset);
+    page.setCompactLong(offset, value);
     return previous;
   }
 
@@ -123,7 +129,7 @@ public final class MerkleState {
     byte[] lastStem = RowPage.createStem(query.getTable(), query.getLastKey());
     List<Row> rows = new ArrayList<>();
     PageTrie.visitPagesFrom(
-        linkPages(),
+        linkPages(query.getTable()),
         RowPage.createStem(query.getTable(), query.getFirstKey()),
         page -> {
           page.collectRows(query, maxCount, rows);
@@ -134,7 +140,7 @@ public final class MerkleState {
 
   /** Captures the current rows, at a cost proportional to the pages changed since the last call. */
   public StateSnapshot createSnapshot() {
-    linkPages();
+    unlinkedPages.values().forEach(this::replacePages);
     return new StateSnapshot(root, root == null ? 0 : countMutableBytes(root));
   }
 
@@ -149,35 +155,34 @@ public final class MerkleState {
     };
   }
 
-  /** Brings the trie up to date, and returns its root. */
-  private @Nullable TrieNode linkPages() {
-    if (!unlinkedPages.isEmpty()) {
-      unlinkedPages.sort(Comparator.comparingLong(RowPage::getStemTag));
-      for (RowPage page : unlinkedPages) {
-        root = PageTrie.replacePage(Objects.requireNonNull(root), page);
-      }
-      unlinkedPages.clear();
+  /** Brings the trie's pages of {@code table} up to date, and returns its root. */
+  private @Nullable TrieNode linkPages(Table table) {
+    List<RowPage> pages = unlinkedPages.get(table.id());
+    if (pages != null) {
+      replacePages(pages);
     }
     return root;
   }
 
-  private RowPage copyPage(RowPage frozen) {
-    RowPage page = frozen.copy();
-    unlinkedPages.add(page);
-    cache.replacePage(frozen, page);
-    return page;
+  private void replacePages(List<RowPage> pages) {
+    pages.sort((first, second) -> Long.compare(first.getStemTag(), second.getStemTag()));
+    for (RowPage page : pages) {
+      root = PageTrie.replacePage(Objects.requireNonNull(root), page);
+    }
+    pages.clear();
   }
 
-  /** Returns the page of {@code key} if it is cached and the value is compact, or else null. */
-  private @Nullable RowPage findCompactPage(Table table, long key) {
-    RowPage page = table.keyBytes() == Long.BYTES ? cache.findPage(table, key) : null;
-    return page != null && page.hasCompactLong(RowPage.getSlot(key)) ? page : null;
+  private RowPage copyPage(Table table, RowPage frozen) {
+    RowPage page = frozen.copy();
+    unlinkedPages.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(page);
+    cache.replacePage(frozen, page);
+    return page;
   }
 
   private @Nullable RowPage findPage(Table table, byte[] key) {
     RowPage page = cache.findPage(table, key);
     if (page == null) {
-      page = PageTrie.findPage(linkPages(), RowPage.createStem(table, key));
+      page = PageTrie.findPage(linkPages(table), RowPage.createStem(table, key));
       if (page != null) {
         cache.addPage(page);
       }
