@@ -117,7 +117,7 @@ public final class ApplicationRuntime {
     byte[] codes = new byte[instructions.size()];
     for (int start = 0; start < codes.length; start += PREFETCH_INSTRUCTION_COUNT) {
       int end = Math.min(codes.length, start + PREFETCH_INSTRUCTION_COUNT);
-      for (int index = start; index < end && state.needsPrefetches(); index++) {
+      for (int index = start; index < end; index++) {
         prefetchRows(instructions.get(index));
       }
       state.loadPrefetches();

@@ -113,11 +113,6 @@ public final class MerkleState {
     return previous;
   }
 
-  /** Returns whether the state is large enough to gain from {@link #loadPrefetches}. */
-  public boolean needsPrefetches() {
-    return cache.needsPrefetches();
-  }
-
   /** Schedules {@code key} for {@link #loadPrefetches}. */
   public void addPrefetch(Table table, long key) {
     cache.addPrefetch(table, key);

@@ -15,7 +15,6 @@ final class PageCache {
   private static final int MAX_INDEX_BITS = 17;
 
   private static final int PROBE_COUNT = 4;
-  private static final int MIN_PREFETCHED_PAGE_COUNT = 128;
 
   /** The table grows with the pages, so that it stays in the CPU's cache as long as possible. */
   private int indexBits = 8;
@@ -82,11 +81,6 @@ final class PageCache {
       }
     }
     return false;
-  }
-
-  /** Returns whether the pages may exceed the CPU's caches. */
-  boolean needsPrefetches() {
-    return pageCount >= MIN_PREFETCHED_PAGE_COUNT;
   }
 
   /** Drops keys beyond the size of the queue. */
