@@ -26,7 +26,9 @@ Following live adds 0.1 to 0.2 points, for the certificate and paths of each pag
 The time fell by less than the bytes: 4 to 12 times, against 60. The replica still reads and checksums each whole batch that has a payment, and hashes each such bundle. For a member that is paid in most batches,
 a page of 840 payments reads 32 MiB. Reading one bundle at its offset, checked against its root instead of the batch's checksum, would remove most of that. It was not tried.
 
-The replica, a copy with 584 MB in a directory archive, and an observer returned identical feeds. A wiped replica that had installed a snapshot passed the read to its peers, and served it alone after its backfill.
+`ExecutionBenchmark` with 1,000,000 accounts took 640, 648 and 675 ns for a plain transfer before `691023c9`, and 659, 588 and 711 ns with it, run alternately on a shared machine. That shows no change.
+
+A plain replica, one with 584 MB in a directory archive, and an observer returned identical feeds. A wiped replica that had installed a snapshot passed the read to its peers, and served it alone after its backfill.
 
 ## What went wrong
 
