@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -208,6 +209,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       update.run();
       new CandidateConnector(epochs, self, protocol::getStatus, transport::openLink)
           .startTimer(loops.getControlLoop());
+      addResource(new BackgroundTask("dialling peers", lifecycle, () -> dialPeers(epochs, self)));
       addResource(
           new BackgroundTask("epoch discovery", lifecycle, () -> watchProgress(discovery, hooks)));
       UpgradeWatch upgrade = new UpgradeWatch(new StagedBuild(config), epochs, protocol);
@@ -323,6 +325,14 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   /** Returns whether the replica has stopped because its {@link StagedBuild} must take over. */
   public boolean isUpgradeDue() {
     return isUpgradeDue;
+  }
+
+  private void dialPeers(EpochChain epochs, int self) throws InterruptedException {
+    RestartConnector.dialPeers(
+        epochs.getLatestEpoch(),
+        self,
+        protocol::getStatus,
+        peer -> transport.openLink(peer, TrafficClass.BULK));
   }
 
   /** Under a slow clock, a lack of commits is no reason to ask peers for boundaries. */

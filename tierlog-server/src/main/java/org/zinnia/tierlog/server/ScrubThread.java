@@ -9,10 +9,13 @@ import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
  * Reads the whole store at a limited rate, so that damage in old history is repaired while peers
- * still have that history. The first pass starts with the replica, and each later one a day after
- * the previous has ended.
+ * still have that history. The first pass starts soon after the replica, and each later one a day
+ * after the previous has ended.
  */
 final class ScrubThread implements AutoCloseable {
+  /** The first seconds belong to the replay of the log and to the backlog of an outage. */
+  private static final long START_DELAY_MS = 10_000;
+
   private static final long PAUSE_STEPS = TimeUnit.DAYS.toMillis(1) / ScrubRate.STEP_INTERVAL_MS;
 
   private final ScheduledExecutorService thread =
@@ -28,7 +31,7 @@ final class ScrubThread implements AutoCloseable {
     var _ =
         thread.scheduleWithFixedDelay(
             lifecycle.guardTask("the scrub", this::runStep),
-            0,
+            START_DELAY_MS,
             ScrubRate.STEP_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Limits;
@@ -70,6 +71,8 @@ public final class TrainingLoad {
       submitTransfers(clients);
       servers.set(leader, starter.startReplica(leader));
       submitTransfers(clients);
+      // A replica does this when its log has stalled, as after a power cut.
+      BoundaryFetcher.fetchFromPeers(context.getEpochs(), leader);
     } finally {
       servers.forEach(ReplicaServer::close);
     }
