@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.RoundPhase;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -341,10 +342,17 @@ final class Batcher {
       sealOpenDraft(stream);
       draft = new Draft(token, held.term);
       stream.openDraft = draft;
-      cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
+      cluster.scheduleTask(computeLingerMs(draft), () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
     draft.hasRecordedToken |= held.isPrepared;
+  }
+
+  private long computeLingerMs(Draft draft) {
+    int intervalMs = getParameters().laneIntervalMs();
+    return RoundPhase.isAlignedInterval(intervalMs)
+        ? RoundPhase.BUNDLE.computeDelayMs(System.currentTimeMillis(), intervalMs)
+        : nextSealMs - draft.openedMs;
   }
 
   /**

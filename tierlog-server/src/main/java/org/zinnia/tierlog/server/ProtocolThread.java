@@ -47,7 +47,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private static final int BUSY_RETRY_MS = 100;
 
   /** Building a status costs about as much as a poll, so most polls skip it. */
-  private static final int STATUS_INTERVAL_MS = 50;
+  private static final int MIN_STATUS_INTERVAL_MS = 50;
 
   /** The queue delay is a mean of about this many events, which is under a second with load. */
   private static final int QUEUE_DELAY_SAMPLE_COUNT = 64;
@@ -272,7 +272,10 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
             hooks.pollReplica(target, getReplicaTimeMs(), hooks.getWallClockMs()));
     allowanceQueries.answerQueries(target::getAllowance);
     if (getNowMs() >= nextStatusMs) {
-      nextStatusMs = getNowMs() + STATUS_INTERVAL_MS;
+      nextStatusMs =
+          getNowMs()
+              + Math.max(
+                  MIN_STATUS_INTERVAL_MS, target.getEpoch().getParameters().laneIntervalMs() / 3);
 
       status = target.getStatus();
       logStatusChanges();
