@@ -106,3 +106,22 @@ thread, but would save no CPU.
 
 The number of summaries matters more. With 4,000 transfers in a block instead of 12,000, one costs 1,300 to 1,368 ns at a million accounts, and 6,349 instead of 3,225 at ten million.
 Spacing summaries by the state's size would recover that, and delay outcomes.
+
+## A third attempt
+
+A profile with a million accounts and Zipf payees gave 26% to hashing the summary, 16% to the transfer rules, 14% to reading the batch, 9% to prefetching and 8% to linking copied pages.
+Each row adds to the one before. The figures are ns of CPU for a transfer, in three runs on one core of the shared machine, at a load average of 9 to 17.
+
+| Step | 1,000,000 accounts | 10,000 accounts |
+|---|---|---|
+| Release 0.3.0 | 497, 624, 638 | 174, 192, 199 |
+| Before | 613, 725, 738 | 289, 334, 366 |
+| A value's offset is computed once for an access, and directly in a full page | 604, 618, 719 | 301, 328, 343 |
+| A read of one table links only that table's pages | 572, 668, 731 | 304, 311, 325 |
+| No prefetching below 128 pages. Reverted: `9eba915a` | 639, 641, 728 | 295, 370, 372 |
+
+No step's gain exceeds the noise. The first two were kept because they do less work. **The goal is still missed.** Six alternating runs of the final code took 641 to 874 ns, against
+579 to 648 for release 0.3.0, a ratio of medians of 1.13. With 10,000 accounts it is about 1.6.
+
+The mix took 1,616 to 1,890 ns in four runs, or at least 529,000/s. The example took 1.0 to 2.2 µs with ample balances and 4.1 to 5.4 µs with a quarter of its payments queued, or at least 185,000/s.
+Its first round of each run, which includes compilation, took 3.0 to 6.0 and 8.2 to 8.3 µs.
