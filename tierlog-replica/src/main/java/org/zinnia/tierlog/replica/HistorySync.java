@@ -154,7 +154,8 @@ final class HistorySync {
       }
     }
     if (isLeaseValid) {
-      snapshotFetcher.poll(runtime.getEpoch(), topLayer.getCommitLag());
+      snapshotFetcher.poll(
+          runtime.getEpoch(), topLayer.getCommitLag(), topLayer.getCheckpoint().timestampMs());
     }
 
     if (!topLayer.isCatchingUp()) {
@@ -167,7 +168,7 @@ final class HistorySync {
    * them.
    */
   @Nullable CertifiedSnapshot restoreTip(Epoch epoch, long tipLag) {
-    snapshotFetcher.poll(epoch, tipLag);
+    snapshotFetcher.poll(epoch, tipLag, Long.MAX_VALUE);
     backfill.poll();
     return snapshotFetcher.findStoredSnapshot();
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class SnapshotFetcher {
   /** After this many late answers in a row, this replica's own link is the likely cause. */
   private static final int MAX_OVERDUE_ANSWERS = 2;
 
+  private final StepClock clock;
   private final ReplicaStore store;
   private final StateTransfer states;
   private final SyncOptions options;
@@ -91,6 +93,7 @@ public final class SnapshotFetcher {
       StateTransfer states,
       SyncOptions options) {
 
+    this.clock = clock;
     this.store = store;
     this.states = states;
     this.options = options;
@@ -130,8 +133,11 @@ public final class SnapshotFetcher {
   /**
    * Advances the transfer of a replica that is in {@code epoch} and lacks {@code commitLag} of its
    * blocks.
+   *
+   * @param tipTimeMs the timestamp of the last committed block, or {@link Long#MAX_VALUE} if
+   *     unknown
    */
-  public void poll(Epoch epoch, long commitLag) {
+  public void poll(Epoch epoch, long commitLag, long tipTimeMs) {
     if (sources.replaceIfOverdue()) {
       download = null;
       overdueCount++;
@@ -161,10 +167,11 @@ public final class SnapshotFetcher {
         boundaries.clear();
       }
 
+      boolean acceptsAnyState = isStalled || mayBePruned(tipTimeMs);
       sources.sendRequest(
           new SnapshotRequest(
               verifiedEpoch.getNumber(),
-              store.getCommittedHeight() + (isStalled ? 1 : options.snapshotLagBlocks())));
+              store.getCommittedHeight() + (acceptsAnyState ? 1 : options.snapshotLagBlocks())));
     }
   }
 
@@ -198,6 +205,13 @@ public final class SnapshotFetcher {
       stallDeadline.restart(getReplayTimeoutMs());
     }
     return stallDeadline.hasExpired();
+  }
+
+  private boolean mayBePruned(long timestampMs) {
+    Long retentionS = verifiedEpoch.getParameters().retentionS();
+    return retentionS != null
+        && retentionS > 0
+        && timestampMs < clock.getWallClockMs() - TimeUnit.SECONDS.toMillis(retentionS);
   }
 
   private long getReplayTimeoutMs() {
