@@ -57,7 +57,7 @@ then abandoned could never be extended. That needs a change of the view change, 
 - Each certificate released an empty block while any instruction was in flight, even if it committed nothing.
 - A block's `justify` is still verified although a collector has certified the same statement, because its signers are evidence. Looking for such readers found [bug 571](bug-571-forged-ancestor-certificate.md). A lane skips that check.
 - Hashing the state every fourth block doubled the cost of execution at the new rate. Large blocks now share a summary.
-- Raising the permitted lag of execution from 64 to 160 blocks failed `SparseStatesTest`, so it is still 64, which is now 2 to 3 s. The other limits that count blocks are unchanged too.
+- Raising the permitted lag of execution from 64 to 160 blocks failed `SparseStatesTest`, so it stayed at 64, which had become 2 to 3 s. No number of blocks suits both rates, so the leader now also measures that lag in the log's time, and allows 6.4 s again. The other limits that count blocks are unchanged.
 
 ## Cost
 

@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.lab.simulation;
+import java.util.function.LongSupplier;
+import org.zinnia.tierlog.protocol.log.StreamId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +89,23 @@ class CommitPathTest {
     new ProgressResumes(cluster).waitUntilSaved();
     assertThat(faultCount).isPositive();
     assertThat(overseasDelaysMs).hasSizeGreaterThan(10).allMatch(delayMs -> delayMs < 1000);
+  }
+
+  @Test
+  void executionMayLagFor64ConfiguredIntervalsBeforeTheLogWaits() {
+    Cluster cluster = startCluster(createSpec(16));
+    cluster.addClient(new StreamId(1, 0), 10, 0);
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(machine -> machine.setExtraExecutionMs(20_000));
+    LongSupplier logSize = () -> cluster.getSite(0).getStatus().checkpoint().logSize();
+
+    cluster.getScheduler().runFor(5000);
+    long earlySize = logSize.getAsLong();
+    cluster.getScheduler().runFor(2500);
+    long lateSize = logSize.getAsLong();
+    cluster.getScheduler().runFor(1000);
+
+    assertThat(lateSize).isGreaterThan(earlySize).isEqualTo(logSize.getAsLong());
   }
 
   private static ClusterSpec createSpec(int memberCount) {

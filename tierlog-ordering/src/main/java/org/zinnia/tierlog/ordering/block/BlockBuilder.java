@@ -128,7 +128,7 @@ final class BlockBuilder {
       return null;
     }
     Map.Entry<Long, Hash> state = selectState(parent);
-    if (BlockRules.isExecutionLagging(parent.ref().height() + 1, state.getKey())) {
+    if (isExecutionLagging(parent.ref().height() + 1, state.getKey())) {
       if (!isDue) {
         return null;
       }
@@ -137,6 +137,14 @@ final class BlockBuilder {
       cut = rules.skipLanes(parent, evidence);
     }
     return assemble(parent, view, cut, state, evidence);
+  }
+
+  /** Blocks can be three times as frequent as configured, so their number alone is no measure. */
+  private boolean isExecutionLagging(long height, long executedHeight) {
+    long intervalCount = BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS;
+    return BlockRules.isExecutionLagging(height, executedHeight)
+        || (height - executedHeight > intervalCount
+            && executedStates.computeLagMs(executedHeight) > intervalCount * epoch.getParameters().blockIntervalMs());
   }
 
   /**

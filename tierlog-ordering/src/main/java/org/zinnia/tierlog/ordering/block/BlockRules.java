@@ -34,7 +34,10 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  */
 final class BlockRules {
   /** While execution is further behind than this, a cut must repeat its parent's. */
-  static final int MAX_EXECUTION_LAG_BLOCKS = 64;
+  static final int MAX_EXECUTION_LAG_BLOCKS = 256;
+
+  /** A leader repeats cuts once execution lags by this many blocks and configured intervals. */
+  static final int TOLERATED_EXECUTION_LAG_INTERVALS = 64;
 
   /** The blocks of an epoch that precede its boundary, at least. An idle log takes 8 timeouts. */
   static final int MIN_EPOCH_BLOCKS = 16;

@@ -27,7 +27,7 @@ final class CertificationMonitor {
     // A leader's execution may lag this long under load before it has to leave out a batch.
     this.timeoutMs =
         Math.max(
-                (long) BlockRules.MAX_EXECUTION_LAG_BLOCKS
+                (long) BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS
                     * epoch.getParameters().blockIntervalMs(),
                 (long) MAX_IDLE_BLOCKS * epoch.getTiming().idleBlockIntervalMs())
             + epoch.getTiming().orderDeadlineMs();

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
  */
 public final class ExecutedStates {
   private final NavigableMap<Long, Hash> digestsByHeight = new TreeMap<>();
+  private final NavigableMap<Long, Long> timestampsMsByHeight = new TreeMap<>();
   private long executedHeight;
   private long certifiedHeight;
 
@@ -47,6 +48,8 @@ public final class ExecutedStates {
   }
 
   public void onCommitted(Checkpoint checkpoint) {
+    timestampsMsByHeight.put(checkpoint.height(), checkpoint.timestampMs());
+    timestampsMsByHeight.headMap(checkpoint.height() - BlockRules.MAX_EXECUTION_LAG_BLOCKS).clear();
     certifiedHeight = checkpoint.executedHeight();
     digestsByHeight.headMap(certifiedHeight, true).clear();
     if (RetroactiveUpgrade.findIn(checkpoint) != null) {
@@ -67,6 +70,12 @@ public final class ExecutedStates {
   boolean hasExecuted(long height) {
     return digestsByHeight.containsKey(height)
         || (resumedHeight <= height && height <= executedHeight);
+  }
+
+  /** Returns the log time that the recent committed blocks above {@code height} span. */
+  long computeLagMs(long height) {
+    Map.Entry<Long, Long> oldest = timestampsMsByHeight.higherEntry(height);
+    return oldest == null ? 0 : timestampsMsByHeight.lastEntry().getValue() - oldest.getValue();
   }
 
   @Nullable Hash getDigest(long height) {

@@ -378,8 +378,7 @@ public final class TopLayer extends TierHost {
   private boolean pollMonitor() {
     monitor.setView(engine.getView());
     if (isCatchingUp()
-        || BlockRules.isExecutionLagging(
-            chain.getRoot().height(), executedStates.getExecutedHeight())) {
+        || chain.getRoot().height() - executedStates.getExecutedHeight() > BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS) {
       monitor.resetBatches();
     }
     List<PeerMessage> reports = new ArrayList<>();
