@@ -22,11 +22,15 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *
  * <p>Round 0 and every odd round go to the region that is nearest to a quorum, while it has members
  * left. The largest other region stands in for it. The other rounds are uniform, so that a faulty
- * or lost region costs one round in two.
+ * or lost region costs one round in two. Only the smallest regions, which from {@link
+ * ProtocolVersion#REGION_RANKS} on rank last, have the last turns.
  */
 final class LeaderSchedule {
   /** The first candidates of an odd round that come from each of its two regions. */
   private static final int REGIONAL_CANDIDATE_COUNT = 2;
+
+  /** The outlying regions together hold at most one member in this many. */
+  private static final int OUTLYING_SHARE_DIVISOR = 6;
 
   private final Hash seed;
   private final EngineId engine;
@@ -43,6 +47,7 @@ final class LeaderSchedule {
 
   private final List<Integer> busyMembers;
   private final Map<String, Integer> regionRanks;
+  private final Set<String> outlyingRegions;
   private final List<Integer> rotation;
 
   /** The most recently used round; a shuffle costs a hash per validator. */
@@ -71,6 +76,7 @@ final class LeaderSchedule {
         };
     this.busyMembers = busyMembers;
     this.regionRanks = rankRegions();
+    this.outlyingRegions = findOutlyingRegions();
     this.rotation = createRotation();
   }
 
@@ -129,6 +135,22 @@ final class LeaderSchedule {
     return ranks;
   }
 
+  /** Finds the smallest regions, whose members are likely to be far from every quorum. */
+  private Set<String> findOutlyingRegions() {
+    List<Integer> voters = configuration.listVoters();
+    int[] ranks = voters.stream().mapToInt(this::getRegionRank).sorted().toArray();
+    int maxCentralRank = ranks[ranks.length - 1 - ranks.length / OUTLYING_SHARE_DIVISOR];
+    // Some region must stand in for the leader region, however large that is.
+    return regionRanks.entrySet().stream()
+        .filter(region -> region.getValue() > Math.max(1, maxCentralRank))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isOutlying(int member) {
+    return outlyingRegions.contains(getRegion(member));
+  }
+
   private int getFirstCandidate(long round) {
     return rotation.get(Math.floorMod(round, rotation.size()));
   }
@@ -145,7 +167,8 @@ final class LeaderSchedule {
             .sorted(
                 Comparator.comparing((Integer member) -> member != first)
                     .thenComparing(recentLeaders::contains)
-                    .thenComparing(changedMembers::contains))
+                    .thenComparing(changedMembers::contains)
+                    .thenComparing(this::isOutlying))
             .toList();
     if (round % 2 == 0) {
       return candidates;
@@ -194,7 +217,8 @@ final class LeaderSchedule {
     // The sorts are stable, so the shuffle breaks ties.
     List<Integer> shuffled = shuffleMembers(1);
     Iterator<Integer> oddTurns = shuffled.stream().sorted(leaderRegion).iterator();
-    Iterator<Integer> evenTurns = shuffled.stream().sorted(anyRegion).iterator();
+    Iterator<Integer> evenTurns =
+        shuffled.stream().sorted(anyRegion.thenComparing(this::isOutlying)).iterator();
     while (leaders.size() < shuffled.size()) {
       leaders.add((leaders.size() % 2 == 1 ? oddTurns : evenTurns).next());
     }

@@ -52,6 +52,30 @@ class LeaderScheduleTest {
         .containsExactly("west", "west", "east", "east");
   }
 
+  @Test
+  void aRegionWithAnEighthOfTheMembersHasTheLastTurns() {
+    Epoch sample =
+        new SigningCluster(
+                32,
+                1,
+                List.of("east", "central", "west", "east", "central", "west", "east", "overseas"))
+            .getEpoch();
+    ValidatorSet continental =
+        Epoch.createFirst(
+                new Genesis(
+                    "test",
+                    sample.getSeed(),
+                    1,
+                    sample.getParameters().withLeaderRegion("central"),
+                    sample.getMembers()),
+                sample.getCrypto())
+            .getValidators();
+
+    assertThat(IntStream.range(28, 32).map(round -> continental.getLeader(new View(round, 0))))
+        .map(member -> sample.getMember(member).region())
+        .containsOnly("overseas");
+  }
+
   private String getLeaderRegion(int round) {
     return epoch.getMember(leaders.get(round)).region();
   }
