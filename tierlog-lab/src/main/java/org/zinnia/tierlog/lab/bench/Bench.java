@@ -125,7 +125,8 @@ public final class Bench {
     try (Recorder recorder =
             new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
         Readers readers = new Readers(clock, history);
-        LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
+        LeaderWatcher leaders =
+            new LeaderWatcher(statusClient, clients.getEpochs(), lab.getMemberCount(), clock)) {
       leaders.addSampler(
           () ->
               epochs.recordEpoch(clients.getVerifier().listBoundaries().size(), clock.getNowUs()));
