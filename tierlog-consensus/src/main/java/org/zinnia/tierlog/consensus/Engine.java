@@ -457,7 +457,8 @@ public final class Engine {
       pollLeadership(!wasPaused && !host.isDiskHung());
     }
     boolean canLead =
-        (proposer != null || claim != null || isFirstViewUnused()) && !host.isDiskHung();
+        (proposer != null ? !proposer.isUplinkSlow() : claim != null || isFirstViewUnused())
+            && !host.isDiskHung();
     stepDown.poll(pacemaker.getRound(), canLead);
     if (canLead && getLeader() == config.self()) {
       pollKeepalive();

@@ -32,6 +32,7 @@ final class Proposer {
   private final CommitVotes commitVotes;
   private final StepClock clock;
   private final ProposalPacer pacer;
+  private final UplinkMonitor uplink;
 
   private final Deadline nextHeartbeat;
   private final Deadline nextRetransmission;
@@ -93,6 +94,7 @@ final class Proposer {
     this.commitVotes = new CommitVotes(config, peers, clock);
     this.clock = clock;
     this.pacer = new ProposalPacer(config, clock);
+    this.uplink = new UplinkMonitor(config, clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
   }
@@ -112,6 +114,7 @@ final class Proposer {
     if (pending == null || !pending.statement().equals(vote.statement())) {
       return null;
     }
+    uplink.onVote(member, height);
     AggregateSignature signature =
         isForwarded
             ? pending.votes().addForwardedShare(member, vote.signature())
@@ -167,7 +170,16 @@ final class Proposer {
             ProposalTracer.Step.COMMIT_CERTIFIED, commit.statement().engine(), committedHeight);
   }
 
+  /** Returns whether this leader should resign, because its own link delays every round. */
+  boolean isUplinkSlow() {
+    return uplink.isUplinkSlow();
+  }
+
   void poll() {
+    if (isUplinkSlow()) {
+      // The resignation needs the link.
+      return;
+    }
     if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH
         && chain.holds(tip)) {
       tryPropose();

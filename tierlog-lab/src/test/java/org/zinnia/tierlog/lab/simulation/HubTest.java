@@ -147,6 +147,31 @@ class HubTest {
     assertThat(faultCount).isPositive();
   }
 
+  @Test
+  void aLeaderWhoseOwnLinkDelaysEveryVoteResigns() {
+    Cluster cluster = startCluster(SPEC);
+    Machine slowLeader = cluster.getSite(leader);
+    Machine follower = cluster.getSite((leader + 1) % MEMBER_COUNT);
+    cluster.getMachines().forEach(cluster.getNetwork()::restoreUpload);
+    cluster.getNetwork().limitUpload(slowLeader, 0.6);
+    List<Integer> resignedMembers = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.Agreement(EngineMessage.Resignation _)) {
+              resignedMembers.add(machine.getMember());
+            }
+          }
+        });
+
+    cluster.getScheduler().runFor(1500);
+
+    assertThat(resignedMembers).containsOnly(leader);
+    assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(leader);
+  }
+
   /** Bug 622: each repeated vote made the hub send a report to the leader and the collectors. */
   @Test
   void aHubReportsARepeatedVoteOnce() {
