@@ -521,6 +521,7 @@ public final class Replica {
     return new ReplicaStatus(
         epoch.getNumber(),
         epoch.getSeed(),
+        runtime.getTopLayer().getNextSeed(),
         ownLane,
         getLifecycle(),
         runtime.isValidatorActive() || lanes.get(ownLane).isSuspended(),

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 /**
  * A replica's own view of the cluster, for operators.
  *
+ * @param nextEpochSeed as announced by tier 2's leader, and unverified
  * @param isLaneActive whether it has recovered in its committee's lane, or that lane is suspended
  * @param diskFault what hangs, if its data disk keeps it from voting and from serving clients
  * @param isDiskSlow whether its syncs take so long that no other replica should be stopped
@@ -33,6 +34,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public record ReplicaStatus(
     long epoch,
     Hash epochSeed,
+    @Nullable Hash nextEpochSeed,
     int lane,
     ReplicaLifecycle lifecycle,
     boolean isLaneActive,

@@ -212,6 +212,10 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       addResource(new BackgroundTask("dialling peers", lifecycle, () -> dialPeers(epochs, self)));
       addResource(
           new BackgroundTask("epoch discovery", lifecycle, () -> watchProgress(discovery, hooks)));
+      NextEpochConnector connector =
+          new NextEpochConnector(epochs, self, protocol::getStatus, transport::openLink);
+      addResource(
+          new BackgroundTask("dialling the next epoch's peers", lifecycle, connector::dialLinks));
       UpgradeWatch upgrade = new UpgradeWatch(new StagedBuild(config), epochs, protocol);
       addResource(
           new BackgroundTask("the upgrade watch", lifecycle, () -> stopForUpgrade(upgrade)));

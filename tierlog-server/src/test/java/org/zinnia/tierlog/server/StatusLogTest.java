@@ -36,6 +36,7 @@ class StatusLogTest {
     return new ReplicaStatus(
         0,
         Hash.ZERO,
+        null,
         0,
         ReplicaLifecycle.SYNCING,
         false,

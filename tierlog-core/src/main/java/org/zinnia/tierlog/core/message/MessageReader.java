@@ -152,6 +152,7 @@ public final class MessageReader {
           PeerMessage.LaneTips _,
           PeerMessage.GroupBroadcast _,
           PeerMessage.GroupReport _,
+          PeerMessage.NextSeed _,
           PeerMessage.DirectRouteRequest _ ->
           engine.isTopLayer();
       case PeerMessage.Agreement _ -> true;

@@ -18,6 +18,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -441,6 +442,14 @@ public sealed interface PeerMessage extends Encodable {
    * for proposals, and the leader asks a member for its status.
    */
   record DirectRouteRequest(EngineId engine) implements Scoped {}
+
+  /** The seed that a boundary of tier 2's leader would have. It only selects peers to dial. */
+  record NextSeed(EngineId engine, Hash seed) implements Scoped {
+    public NextSeed {
+      // Rejects a seed that states an invalid term.
+      NextEpoch _ = new NextEpoch(seed);
+    }
+  }
 
   /** A client's bundle on its way to a lane leader. */
   record BundleForward(EngineId engine, Route route, Bundle bundle) implements Scoped {

@@ -82,6 +82,7 @@ public final class PeerMessageCodec {
   private static final int TERM_QUERY = 34;
 
   private static final int START_NOTICE = 45;
+  private static final int NEXT_SEED = 52;
 
   private PeerMessageCodec() {}
 
@@ -165,6 +166,7 @@ public final class PeerMessageCodec {
           GroupMessageCodec.writeBroadcast(m, out.writeByte(GROUP_BROADCAST));
       case PeerMessage.GroupReport m ->
           GroupMessageCodec.writeReport(m, out.writeByte(GROUP_REPORT));
+      case PeerMessage.NextSeed m -> out.writeByte(NEXT_SEED).write(m.engine()).write(m.seed());
       case PeerMessage.DirectRouteRequest m ->
           out.writeByte(DIRECT_ROUTE_REQUEST).write(m.engine());
       case BundleForward m ->
@@ -257,6 +259,7 @@ public final class PeerMessageCodec {
       case STATUS -> readStatus(in);
       case GROUP_BROADCAST -> GroupMessageCodec.readBroadcast(in);
       case GROUP_REPORT -> GroupMessageCodec.readReport(in);
+      case NEXT_SEED -> new PeerMessage.NextSeed(EngineId.decode(in), Hash.decode(in));
       case DIRECT_ROUTE_REQUEST -> new PeerMessage.DirectRouteRequest(EngineId.decode(in));
       case BUNDLE_FORWARD ->
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));

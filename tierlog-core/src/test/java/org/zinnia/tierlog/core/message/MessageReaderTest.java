@@ -93,6 +93,7 @@ class MessageReaderTest {
       List.of(
           new Agreement(new Propose(block, null)),
           new PeerMessage.DirectRouteRequest(TOP_LAYER),
+          new PeerMessage.NextSeed(TOP_LAYER, Hash.ZERO),
           new PeerMessage.GroupBroadcast(
               0,
               1,

@@ -117,6 +117,17 @@ final class BlockBuilder {
         : assemble(parent, view, BlockRules.repeatCut(parent), selectState(parent), null);
   }
 
+  /** Returns the next epoch's seed if this replica proposes the boundary in the present term. */
+  Hash computeNextSeed() {
+    return BlockRules.computeSeed(epoch.getTerm(), signSeed());
+  }
+
+  private Bytes signSeed() {
+    return keys.selectKeys(epoch.getConfiguration())
+        .voteSigner()
+        .sign(epoch.getValidators().createMessage(rules.getSeedStatement()));
+  }
+
   private boolean canSelectTimestamp(HeldBlock parent) {
     return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
   }
@@ -144,7 +155,8 @@ final class BlockBuilder {
     long intervalCount = BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS;
     return BlockRules.isExecutionLagging(height, executedHeight)
         || (height - executedHeight > intervalCount
-            && executedStates.computeLagMs(executedHeight) > intervalCount * epoch.getParameters().blockIntervalMs());
+            && executedStates.computeLagMs(executedHeight)
+                > intervalCount * epoch.getParameters().blockIntervalMs());
   }
 
   /**
@@ -184,12 +196,7 @@ final class BlockBuilder {
     Checkpoint previous = parent.checkpoint();
     long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
     ConfigurationChange change = changeFinder.apply(timestampMs);
-    Bytes seedSignature =
-        rules.isBoundary(previous, view, timestampMs, change)
-            ? keys.selectKeys(epoch.getConfiguration())
-                .voteSigner()
-                .sign(epoch.getValidators().createMessage(rules.getSeedStatement()))
-            : null;
+    Bytes seedSignature = rules.isBoundary(previous, view, timestampMs, change) ? signSeed() : null;
     LogState log = chain.sequence(parent, cut);
     return new Block(
         cut,

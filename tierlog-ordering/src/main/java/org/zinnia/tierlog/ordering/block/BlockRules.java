@@ -158,10 +158,14 @@ final class BlockRules {
                 epoch.getTerm().createNext(parent.view(), view), log.cut(), seedSignature, change));
   }
 
+  static Hash computeSeed(Term term, Bytes seedSignature) {
+    return term.createSeed(Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature)));
+  }
+
   private static NextEpoch createNextEpoch(
       Term term, List<LaneTip> cut, Bytes seedSignature, @Nullable ConfigurationChange change) {
     return new NextEpoch(
-        term.createSeed(Domain.EPOCH_SEED.computeHash(out -> out.writeBytes(seedSignature))),
+        computeSeed(term, seedSignature),
         cut.stream().flatMap(tip -> tip.doubleSigners().stream()).sorted().toList(),
         change);
   }

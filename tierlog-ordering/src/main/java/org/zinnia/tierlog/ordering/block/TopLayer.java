@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -66,6 +67,7 @@ public final class TopLayer extends TierHost {
   private final InclusionMonitor monitor;
   private final CertificationMonitor certificationMonitor;
   private final BlockFetcher fetcher;
+  private final SeedAnnouncer seedAnnouncer;
   private final Engine engine;
 
   /** The certificate in the last block that was committed at the start. */
@@ -148,6 +150,9 @@ public final class TopLayer extends TierHost {
     this.fetcher =
         new BlockFetcher(
             services.clock(), services.outbox(), services.random(), epoch, engine, chain, inbox);
+    this.seedAnnouncer =
+        new SeedAnnouncer(
+            services.clock(), services.outbox(), epoch, engine, builder::computeNextSeed);
     this.link = createLink();
     this.lastHeldCertificate = engine.getHighestCertificate();
     CommittedBlock last = start.lastBlock();
@@ -203,6 +208,11 @@ public final class TopLayer extends TierHost {
   /** Returns the received blocks that lead to the highest commit that the log lacks. */
   public List<Proposal> getLatestCommittedBlocks() {
     return inbox.getLatestCommittedBlocks();
+  }
+
+  /** Returns the next epoch's seed, if the present leader has announced one. */
+  public @Nullable Hash getNextSeed() {
+    return seedAnnouncer.getSeed();
   }
 
   public Checkpoint getCheckpoint() {
@@ -264,6 +274,7 @@ public final class TopLayer extends TierHost {
           promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
       case PeerMessage.MemberRecordReport report ->
           memberRecordPool.onReport(sender, report.record(), getCheckpoint());
+      case PeerMessage.NextSeed seed -> seedAnnouncer.onAnnouncement(sender, seed);
       case PeerMessage.Status status -> getLink().onStatus(sender, status);
       case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
@@ -371,6 +382,7 @@ public final class TopLayer extends TierHost {
       probe.poll(getLink());
     }
     getLink().poll();
+    seedAnnouncer.poll();
     fetcher.poll(getLink().isLeaderSilent());
   }
 
@@ -378,7 +390,8 @@ public final class TopLayer extends TierHost {
   private boolean pollMonitor() {
     monitor.setView(engine.getView());
     if (isCatchingUp()
-        || chain.getRoot().height() - executedStates.getExecutedHeight() > BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS) {
+        || chain.getRoot().height() - executedStates.getExecutedHeight()
+            > BlockRules.TOLERATED_EXECUTION_LAG_INTERVALS) {
       monitor.resetBatches();
     }
     List<PeerMessage> reports = new ArrayList<>();

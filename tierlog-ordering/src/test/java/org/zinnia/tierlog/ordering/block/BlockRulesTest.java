@@ -43,7 +43,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 /** Each test starts from a valid block, and plants one fault in it. */
 class BlockRulesTest {
   private static final long EPOCH_DURATION_MS = 10_000;
-  private static final long PARENT_HEIGHT = 100;
+  private static final long PARENT_HEIGHT = 400;
   private static final long PARENT_TIMESTAMP_MS = 5000;
   private static final long PARENT_EXECUTED_HEIGHT = 32;
 
@@ -58,7 +58,7 @@ class BlockRulesTest {
   private HeldBlock parent = createParent(chain.getRootBlock().log().cut(), null);
   private List<LaneTip> cut = List.of(tip, skippedTip);
   private long timestampMs = PARENT_TIMESTAMP_MS;
-  private long executedHeight = 96;
+  private long executedHeight = 396;
   private View view = View.FIRST;
   private Bytes seedSignature;
   private LaneEvidence evidence;

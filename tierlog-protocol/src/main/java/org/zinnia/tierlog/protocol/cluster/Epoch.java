@@ -89,6 +89,23 @@ public final class Epoch {
     return new Epoch(genesis, clusterId, crypto, boundary, next, barred);
   }
 
+  /**
+   * Returns an epoch with the committees and leaders that {@code nextSeed} gives if nothing else
+   * changes. It has no real boundary, so it cannot verify certificates.
+   */
+  public Epoch predictNext(Hash nextSeed) {
+    return createNext(
+        new Checkpoint(
+            number,
+            startCheckpoint.height() + 1,
+            0,
+            0,
+            Hash.ZERO,
+            0,
+            Hash.ZERO,
+            new NextEpoch(nextSeed)));
+  }
+
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
   public Epoch copyWithoutAssignment() {
     return new Epoch(genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers);

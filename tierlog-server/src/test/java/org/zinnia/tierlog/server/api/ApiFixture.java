@@ -250,6 +250,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     return new ReplicaStatus(
         0,
         CLUSTER.getEpoch().getSeed(),
+        null,
         0,
         isActive ? ReplicaLifecycle.VOTER : ReplicaLifecycle.SYNCING,
         true,
