@@ -11,7 +11,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Usage;
 /** The text form of a {@link LoadResult}. */
 final class LoadReport {
   private static final String SUMMARY_FORMAT =
-      "%-28s %4s %6s %9s %9s %8s %11s %11s %7s %7s %7s %9s %6s";
+      "%-28s %4s %6s %9s %9s %8s %10s %11s %11s %7s %7s %7s %9s %6s";
 
   static final String HEADING =
       SUMMARY_FORMAT.formatted(
@@ -21,6 +21,7 @@ final class LoadReport {
           "worst p99",
           "small p99",
           "fair p99",
+          "member p99",
           "recovered s",
           "caught up s",
           "unsaved",
@@ -39,6 +40,7 @@ final class LoadReport {
         result.worstP99Ms(),
         result.worstSmallP99Ms(),
         result.fairP99Ms(),
+        result.worstMemberP99Ms(),
         Objects.toString(result.recoveredS(), "never"),
         Objects.toString(result.caughtUpS(), "never"),
         result.unsavedCount(),

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
@@ -13,12 +14,18 @@ final class LatencyRecorder {
   /** Members are numbered by descending load. */
   private static final int BUSY_MEMBER_COUNT = 3;
 
+  private static final int WINDOW_S = 10;
+
   private final long startMs;
   private final long outageEndMs;
   private final List<SecondLatencies> seconds;
   private final long[] savedCounts;
   private final List<Histogram> memberLatenciesMs;
   private final Map<Creation, Integer> unsavedCounts = new HashMap<>();
+
+  private final Map<Window, Histogram> windowLatenciesMs = new HashMap<>();
+
+  private record Window(int member, int index) {}
 
   private record Creation(int member, long timeMs) {}
 
@@ -91,6 +98,15 @@ final class LatencyRecorder {
         .getValueAtPercentile(99);
   }
 
+  /** Returns the highest p99 of any of {@code members} in any window of {@link #WINDOW_S}. */
+  long computeWorstMemberP99Ms(IntPredicate members) {
+    return windowLatenciesMs.entrySet().stream()
+        .filter(window -> members.test(window.getKey().member()))
+        .mapToLong(window -> window.getValue().getValueAtPercentile(99))
+        .max()
+        .orElse(0);
+  }
+
   private Histogram mergeMembers(long maxInstructionCount) {
     Histogram merged = new Histogram(3);
     memberLatenciesMs.stream()
@@ -105,6 +121,11 @@ final class LatencyRecorder {
             - (nowMs > outageEndMs ? Math.max(creation.timeMs(), outageEndMs) : creation.timeMs());
     SecondLatencies second = seconds.get(getIndex(creation.timeMs()));
     memberLatenciesMs.get(creation.member()).recordValueWithCount(latencyMs, count);
+    windowLatenciesMs
+        .computeIfAbsent(
+            new Window(creation.member(), getIndex(creation.timeMs()) / WINDOW_S),
+            _ -> new Histogram(3))
+        .recordValueWithCount(latencyMs, count);
     second.all().recordValueWithCount(latencyMs, count);
     if (creation.member() == 0) {
       second.busiest().recordValueWithCount(latencyMs, count);

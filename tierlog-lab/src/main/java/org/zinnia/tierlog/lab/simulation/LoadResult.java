@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
  * @param worstP99Ms the p99 of the worst second
  * @param worstSmallP99Ms the same without the three busiest members
  * @param fairP99Ms of the members that offer at most an equal share of what is saved
+ * @param worstMemberP99Ms of the worst member outside the fault, in its worst 10 s window
  * @param recoveredS from when on each second's p99 is within 2 s, counted from the start of the
  *     fault or the end of an outage; null if the last second's is not
  * @param caughtUpS from when on no running replica is catching up, counted from the end of the
@@ -30,6 +31,7 @@ public record LoadResult(
     long worstP99Ms,
     long worstSmallP99Ms,
     long fairP99Ms,
+    long worstMemberP99Ms,
     @Nullable Integer recoveredS,
     @Nullable Integer caughtUpS,
     long unsavedCount,

@@ -249,6 +249,7 @@ public final class LoadSimulation {
         seconds.stream().mapToLong(second -> second.latencies().p99Ms()).max().orElseThrow(),
         seconds.stream().mapToLong(second -> second.latencies().smallP99Ms()).max().orElseThrow(),
         latencies.computeFairP99Ms(),
+        latencies.computeWorstMemberP99Ms(member -> !faultyMembers.contains(member)),
         findEndS(
             seconds,
             second -> second.latencies().p99Ms() > LATENCY_BOUND_MS,
