@@ -84,6 +84,7 @@ public final class Fetcher {
   private int source = NONE;
   private int lastHelpfulPeer = NONE;
   private long requestedMs;
+  private long suspicionEndMs;
   private boolean hasProgress;
   private int failureCount;
   private int timeoutExponent;
@@ -167,6 +168,7 @@ public final class Fetcher {
     if (candidates.stream().allMatch(this::isAvoided)
         || !(isRetryingQuickly || failureCount % 3 == 0)) {
       List<Integer> pool = failureCount % 2 == 0 ? committee : members;
+      if (org.zinnia.tierlog.protocol.T.on('n') && failureCount % 4 == 1 && nearbyPeers.size() > SAMPLE_SIZE) pool = nearbyPeers;
       candidates =
           failureCount == 0 && lastHelpfulPeer != NONE && !isAvoided(lastHelpfulPeer)
               ? List.of(lastHelpfulPeer)
@@ -228,6 +230,11 @@ public final class Fetcher {
     return LONG_ANSWER_BYTES >> (2 * answerExponent);
   }
 
+  /** Returns those of {@code peers} that are in this replica's region, and are not avoided. */
+  public List<Integer> filterNearbyPeers(Collection<Integer> peers) {
+    return peers.stream().filter(peer -> nearbyPeers.contains(peer) && !isAvoided(peer)).toList();
+  }
+
   public void setSilenceListener(IntConsumer listener) {
     silenceListener = listener;
   }
@@ -239,6 +246,7 @@ public final class Fetcher {
   /** Avoids a peer as if a request to it had timed out. */
   public void avoidPeer(int peer) {
     selector.recordFailure(peer, clock.getNowMs());
+    suspicionEndMs = clock.getNowMs() + MAX_BACKOFF_TIMEOUTS * timing.requestTimeoutMs();
   }
 
   /** Reports that {@code peer} may have crashed, so that no request waits for it. */
@@ -291,8 +299,9 @@ public final class Fetcher {
     boolean hasHelped = hasProgress || peer == distantPeer;
     distantPeer = isLong && isUseful ? peer : NONE;
     source = NONE;
-    answerExponent = Math.max(answerExponent - 1, 0);
     long elapsedMs = clock.getNowMs() - requestedMs;
+    boolean wasCutShort = org.zinnia.tierlog.protocol.T.on('q') && answerExponent > 0 && hasProgress && elapsedMs < timing.requestTimeoutMs();
+    answerExponent = wasCutShort ? 0 : Math.max(answerExponent - 1, 0);
     if (isUseful) {
       selector.recordSuccess(peer, elapsedMs);
       lastHelpfulPeer = hasHelped ? peer : NONE;
@@ -303,7 +312,7 @@ public final class Fetcher {
       if (hasContinuation) {
         awaitAnswer(peer);
       }
-    } else {
+    } else if (!wasCutShort) {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
           peer,
@@ -331,8 +340,7 @@ public final class Fetcher {
    * A block waits for the unluckiest of thousands of fetches, which meets several liars in a row.
    */
   private boolean isQuickAnswerExpected(int peer) {
-    return !timedOutPeers.isEmpty()
-        && failureCount > 1
+    return (org.zinnia.tierlog.protocol.T.on('t') ? clock.getNowMs() < suspicionEndMs : !timedOutPeers.isEmpty() && failureCount > 1)
         && timeoutExponent == 0
         && peer != distantPeer
         && nearbyPeers.contains(peer);

@@ -27,6 +27,9 @@ public final class Dissemination {
    */
   private static final int SUBSCRIPTION_SHARE_DIVISOR = 4;
 
+  /** A validator that is no neighbour may subscribe while its lane has fewer subscribers here. */
+  private static final int MAX_VALIDATOR_SUBSCRIBERS = 3;
+
   private final int self;
   private final List<Lane> lanes;
   private final int ownLane;
@@ -66,7 +69,8 @@ public final class Dissemination {
                         environment,
                         lane,
                         topologies.get(lane.getIndex()),
-                        gossip::isNeighbor))
+                        gossip::isNeighbor,
+ this::maySubscribe))
             .toList();
     // Lanes share only which peers are silent. With shared latencies, all would ask the same peer.
     List<Fetcher> fetchers = runtimes.stream().map(LaneRuntime::getFetcher).toList();
@@ -131,10 +135,14 @@ public final class Dissemination {
 
   /** A neighbour that is refused goes on fetching. */
   private void onSubscription(int sender, PeerMessage.RelaySubscription subscription) {
-    if (!gossip.isNeighbor(sender)) {
+    LaneRuntime runtime = getRuntime(subscription);
+    Relay relay = runtime.getRelay();
+    if (!gossip.isNeighbor(sender)
+        && !(runtime.isFellowValidator(sender)
+            && (relay.isSubscribed(sender)
+                || relay.countSubscribers() < MAX_VALIDATOR_SUBSCRIBERS))) {
       return;
     }
-    Relay relay = getRuntime(subscription).getRelay();
     long otherCount =
         runtimes.stream()
             .map(LaneRuntime::getRelay)
@@ -143,8 +151,17 @@ public final class Dissemination {
     relay.setSubscribed(
         sender,
         subscription.isActive()
-            && otherCount * SUBSCRIPTION_SHARE_DIVISOR < lanes.size()
+            && hasRoomForSubscription(otherCount)
             && lanes.get(ownLane).getLeader() != self);
+  }
+
+  private boolean maySubscribe(int peer) {
+    return hasRoomForSubscription(
+        runtimes.stream().filter(runtime -> runtime.isSubstitute(peer)).count());
+  }
+
+  private boolean hasRoomForSubscription(long subscriptionCount) {
+    return subscriptionCount * SUBSCRIPTION_SHARE_DIVISOR < lanes.size();
   }
 
   private LaneRuntime getRuntime(PeerMessage.Scoped message) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -46,6 +47,11 @@ final class LaneRepair {
   private final Fetcher fetcher;
   private final RepairDelay delay;
   private final ChunkAssembler assembler;
+  private final IntPredicate isRelayParent;
+
+  /** Whether a peer would accept one more subscription of this replica. */
+  private final IntPredicate maySubscribe;
+
 
   /** By neighbour: the unverified certificate of a batch that it holds and this replica lacks. */
   private final Map<Integer, QuorumCertificate> offers = new LinkedHashMap<>();
@@ -54,6 +60,10 @@ final class LaneRepair {
   private @Nullable ProposalRef oldestMissing;
 
   private long missingSinceMs;
+
+  /** The height of the last batch that a relay parent was the first to deliver. */
+  private long parentHeight;
+
   private long pushedHeight;
   private long pushedMs;
 
@@ -84,7 +94,11 @@ final class LaneRepair {
       Epoch epoch,
       Lane lane,
       OrphanBuffer orphans,
-      ChunkAssembler assembler) {
+      ChunkAssembler assembler,
+      IntPredicate isRelayParent,
+      IntPredicate maySubscribe) {
+    this.maySubscribe = maySubscribe;
+    this.isRelayParent = isRelayParent;
     this.assembler = assembler;
     this.clock = clock;
     this.store = store;
@@ -115,7 +129,7 @@ final class LaneRepair {
   }
 
   /** Reports an expected batch, before it is stored. */
-  void onDelivery(int sender, BatchDelivery delivery) {
+  void onDelivery(int sender, BatchDelivery delivery, boolean isParentPush) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
 
@@ -128,15 +142,21 @@ final class LaneRepair {
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
-      if (isDuplicate) {
+      if (isParentPush && isDuplicate) {
         delay.onLatePush();
+      }
+      if (isParentPush && (!isDuplicate || !org.zinnia.tierlog.protocol.T.on('a'))) {
+        parentHeight = batch.height();
       }
 
       // A relay parent that is behind the log is not worth waiting for.
       if (batch.height() > chain.getRoot().height()) {
         pushedMs = clock.getNowMs();
       }
-      isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
+      // A substitute begins above a gap, which it will not fill.
+      if (isParentPush || chain.holds(delivery.proposal().getParent())) {
+        isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
+      }
     }
   }
 
@@ -234,7 +254,7 @@ final class LaneRepair {
     }
     isViewChangeWaiting = !liveHolders.isEmpty();
     if (missing != null
-        && (isFetchDue(isCatchingUp) || isViewChangeWaiting)
+        && (isFetchDue(isCatchingUp, neededForVote != null && !isRelayParent.test(lane.getLeader())) || isViewChangeWaiting)
         && fetcher.pollReady()
         && (proof == null || verifyProof(proof))) {
       sendRequest(
@@ -246,16 +266,18 @@ final class LaneRepair {
    * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a relay
    * parent that is still delivering the batches below the missing one gets more time.
    */
-  private boolean isFetchDue(boolean isCatchingUp) {
+  private boolean isFetchDue(boolean isCatchingUp, boolean isHubLate) {
     // A relay parent that has passed the batch, or is paused, does not have it in its queue.
     if (isCatchingUp || pushedHeight >= Objects.requireNonNull(oldestMissing).height()) {
       return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
     }
     long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
+    if (org.zinnia.tierlog.protocol.T.on('v') && isHubLate) delayMs = Math.min(delayMs, timing.repairDelayMs());
+    long silentSinceMs = isRelayBehind && org.zinnia.tierlog.protocol.T.on('s') ? pushedMs : Math.max(missingSinceMs, pushedMs);
     return clock.isDue(chunkDeadlineMs)
         && clock.isDue(
             Math.min(
-                Math.max(missingSinceMs, pushedMs) + delayMs,
+                silentSinceMs + delayMs,
                 missingSinceMs + MAX_LAG_FACTOR * delayMs));
   }
 
@@ -305,6 +327,19 @@ final class LaneRepair {
             && (isRelayBehind
                 || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
     Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
+    if (org.zinnia.tierlog.protocol.T.on('d') && !isCatchingUp) {
+      List<Integer> nearby = fetcher.filterNearbyPeers(holders);
+      if (org.zinnia.tierlog.protocol.T.on('e') && nearby.isEmpty() && isForVote && clock.getNowMs() - missingSinceMs < 2 * timing.roundTripMs()) {
+        nearby =
+            fetcher.filterNearbyPeers(
+                lane.getCommittee().getMembers().stream().filter(member -> member != lane.getLeader() && !isRelayParent.test(member)).toList());
+      }
+      if (!nearby.isEmpty()) {
+        List<Integer> free = nearby.stream().filter(maySubscribe::test).toList();
+        holders = free.isEmpty() || !org.zinnia.tierlog.protocol.T.on('f') ? nearby : free;
+        asksLeader = false;
+      }
+    }
     fetcher.sendRequest(
         asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
   }
@@ -346,7 +381,7 @@ final class LaneRepair {
     if (!isDuplicate) {
       isRelayBehind = true;
       fetcher.onProgress(sender);
-    } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= pushedHeight) {
+    } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= parentHeight) {
       delay.onOvertakenAnswer(clock.getNowMs() - requestedMs);
     }
   }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -60,7 +61,8 @@ final class LaneRuntime {
       LaneEnvironment environment,
       Lane lane,
       RelayTopologyHistory topologies,
-      IntPredicate isNeighbor) {
+      IntPredicate isNeighbor,
+      IntPredicate maySubscribe) {
     Epoch epoch = environment.epoch();
     ValidatorSet committee = lane.getCommittee();
     this.clock = clock;
@@ -75,7 +77,7 @@ final class LaneRuntime {
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
-    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler);
+    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, topologies::isRelayParent, peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
     lane.addOrderListener(this::onOrdered);
   }
 
@@ -146,9 +148,14 @@ final class LaneRuntime {
     }
   }
 
-  /** Returns the unordered batches that lead to the target of a request. */
+  /** Returns the unordered batches up to a request's target, or without it the committed ones. */
   List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
-    return lane.getChain().getPath(0, request.target()).stream().map(HeldBatch::stored).toList();
+    ProposalRef target = request.target();
+    ProposalRef tip = !org.zinnia.tierlog.protocol.T.on('c') || lane.getChain().hasReached(target) ? target : lane.getStatus().committed();
+    return lane.getChain().getPath(0, tip).stream()
+        .map(HeldBatch::stored)
+        .filter(batch -> batch.ref().height() <= target.height())
+        .toList();
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
@@ -161,6 +168,10 @@ final class LaneRuntime {
 
   Fetcher getFetcher() {
     return repair.getFetcher();
+  }
+
+  boolean isSubstitute(int member) {
+    return sources.isSubstitute(member);
   }
 
   Relay getRelay() {
@@ -227,19 +238,28 @@ final class LaneRuntime {
               sender, proposal, body.getEncoding(), body.getBundles(), isRelayed, pushedBytes);
     }
     updateSources(sender, delivery, isNew);
-    repair.onDelivery(sender, delivery);
+    repair.onDelivery(sender, delivery, !org.zinnia.tierlog.protocol.T.on('a') || isParentPush(sender, delivery));
     if (arrival != null) {
       receiver.addBatch(arrival);
     }
   }
 
   private void updateSources(int sender, BatchDelivery delivery, boolean isNew) {
-    if (!delivery.pulled() && (sender == lane.getLeader() || topologies.isRelayParent(sender))) {
+    if (isParentPush(sender, delivery)) {
       boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
       sources.onParentPush(sender, !isNew && !isNewest);
-    } else if (isNew && isNeighbor.test(sender) && !environment.isCatchingUp().getAsBoolean()) {
-      sources.onFirstDelivery(sender);
+    } else if (isNew && (isNeighbor.test(sender) || isFellowValidator(sender)) && !environment.isCatchingUp().getAsBoolean()) {
+      sources.onFirstDelivery(sender, delivery.pulled());
     }
+  }
+
+  private boolean isParentPush(int sender, BatchDelivery delivery) {
+    return !delivery.pulled() && (sender == lane.getLeader() || topologies.isRelayParent(sender));
+  }
+
+  /** Returns whether both this replica and {@code member} vote in the lane, and it does not lead. */
+  boolean isFellowValidator(int member) {
+    return org.zinnia.tierlog.protocol.T.on('e') && voter != null && lane.getCommittee().contains(member) && member != lane.getLeader();
   }
 
   private boolean isPushSource(int member) {

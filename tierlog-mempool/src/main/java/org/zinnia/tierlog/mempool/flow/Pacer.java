@@ -78,6 +78,7 @@ public final class Pacer {
     this.load = load;
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
+    if (org.zinnia.tierlog.protocol.T.on('r') && !load.isCongested()) reserveShare = 1;
     this.timing = Timing.derive(parameters);
     this.roundCost = Cost.computeRoundCost(committeeSize);
     this.minVoteWindow = roundCost;
