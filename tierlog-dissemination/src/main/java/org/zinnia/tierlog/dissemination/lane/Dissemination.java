@@ -27,9 +27,6 @@ public final class Dissemination {
    */
   private static final int SUBSCRIPTION_SHARE_DIVISOR = 4;
 
-  /** A validator that is no neighbour may subscribe while its lane has fewer subscribers here. */
-  private static final int MAX_VALIDATOR_SUBSCRIBERS = 3;
-
   private final int self;
   private final List<Lane> lanes;
   private final int ownLane;
@@ -135,12 +132,13 @@ public final class Dissemination {
 
   /** A neighbour that is refused goes on fetching. */
   private void onSubscription(int sender, PeerMessage.RelaySubscription subscription) {
-    LaneRuntime runtime = getRuntime(subscription);
-    Relay relay = runtime.getRelay();
-    if (!gossip.isNeighbor(sender)
-        && !(runtime.isFellowValidator(sender)
-            && (relay.isSubscribed(sender)
-                || relay.countSubscribers() < MAX_VALIDATOR_SUBSCRIBERS))) {
+    Relay relay = getRuntime(subscription).getRelay();
+    Lane lane = lanes.get(subscription.engine().lane());
+    if (lane.getLeader() == self && lane.getCommittee().contains(sender)) {
+      relay.setSubscribed(sender, subscription.isActive());
+      return;
+    }
+    if (!gossip.isNeighbor(sender)) {
       return;
     }
     long otherCount =

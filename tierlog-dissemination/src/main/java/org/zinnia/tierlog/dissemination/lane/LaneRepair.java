@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class LaneRepair {
   private final Fetcher fetcher;
   private final RepairDelay delay;
   private final ChunkAssembler assembler;
-  private final IntPredicate isRelayParent;
+  private final BooleanSupplier hasHub;
 
   /** Whether a peer would accept one more subscription of this replica. */
   private final IntPredicate maySubscribe;
@@ -95,10 +96,10 @@ final class LaneRepair {
       Lane lane,
       OrphanBuffer orphans,
       ChunkAssembler assembler,
-      IntPredicate isRelayParent,
+      BooleanSupplier hasHub,
       IntPredicate maySubscribe) {
     this.maySubscribe = maySubscribe;
-    this.isRelayParent = isRelayParent;
+    this.hasHub = hasHub;
     this.assembler = assembler;
     this.clock = clock;
     this.store = store;
@@ -142,7 +143,7 @@ final class LaneRepair {
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
-      if (isParentPush && isDuplicate) {
+      if (isParentPush && isDuplicate && !hasHub.getAsBoolean()) {
         delay.onLatePush();
       }
       if (isParentPush && (!isDuplicate || !org.zinnia.tierlog.protocol.T.on('a'))) {
@@ -254,7 +255,7 @@ final class LaneRepair {
     }
     isViewChangeWaiting = !liveHolders.isEmpty();
     if (missing != null
-        && (isFetchDue(isCatchingUp, neededForVote != null && !isRelayParent.test(lane.getLeader())) || isViewChangeWaiting)
+        && (isFetchDue(isCatchingUp) || isViewChangeWaiting)
         && fetcher.pollReady()
         && (proof == null || verifyProof(proof))) {
       sendRequest(
@@ -266,13 +267,12 @@ final class LaneRepair {
    * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a relay
    * parent that is still delivering the batches below the missing one gets more time.
    */
-  private boolean isFetchDue(boolean isCatchingUp, boolean isHubLate) {
+  private boolean isFetchDue(boolean isCatchingUp) {
     // A relay parent that has passed the batch, or is paused, does not have it in its queue.
     if (isCatchingUp || pushedHeight >= Objects.requireNonNull(oldestMissing).height()) {
       return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
     }
     long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
-    if (org.zinnia.tierlog.protocol.T.on('v') && isHubLate) delayMs = Math.min(delayMs, timing.repairDelayMs());
     long silentSinceMs = isRelayBehind && org.zinnia.tierlog.protocol.T.on('s') ? pushedMs : Math.max(missingSinceMs, pushedMs);
     return clock.isDue(chunkDeadlineMs)
         && clock.isDue(
@@ -321,27 +321,25 @@ final class LaneRepair {
       fetcher.sendRequest(liveHolders, lane.getLeader(), request);
       return;
     }
-    // A late batch usually means a busy leader, so a voter asks it only once its hub has failed.
-    boolean asksLeader =
-        isForVote
-            && (isRelayBehind
-                || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs());
-    Collection<Integer> holders = isCatchingUp ? fetcher.getReplaySources() : listOfferers();
-    if (org.zinnia.tierlog.protocol.T.on('d') && !isCatchingUp) {
-      List<Integer> nearby = fetcher.filterNearbyPeers(holders);
-      if (org.zinnia.tierlog.protocol.T.on('e') && nearby.isEmpty() && isForVote && clock.getNowMs() - missingSinceMs < 2 * timing.roundTripMs()) {
-        nearby =
-            fetcher.filterNearbyPeers(
-                lane.getCommittee().getMembers().stream().filter(member -> member != lane.getLeader() && !isRelayParent.test(member)).toList());
-      }
-      if (!nearby.isEmpty()) {
-        List<Integer> free = nearby.stream().filter(maySubscribe::test).toList();
-        holders = free.isEmpty() || !org.zinnia.tierlog.protocol.T.on('f') ? nearby : free;
-        asksLeader = false;
-      }
-    }
     fetcher.sendRequest(
-        asksLeader ? List.of(lane.getLeader()) : holders, lane.getLeader(), request);
+        isCatchingUp ? fetcher.getReplaySources() : listLikelyHolders(isForVote),
+        lane.getLeader(),
+        request);
+  }
+
+  private List<Integer> listLikelyHolders(boolean isForVote) {
+    // Without a hub, a late batch means a busy leader, which is then not the first to be asked.
+    if (isForVote
+        && !fetcher.isAvoided(lane.getLeader())
+        && (hasHub.getAsBoolean()
+            || isRelayBehind
+            || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs())) {
+      return List.of(lane.getLeader());
+    }
+    List<Integer> offerers = listOfferers();
+    List<Integer> nearby = fetcher.filterNearbyPeers(offerers);
+    List<Integer> subscribable = nearby.stream().filter(maySubscribe::test).toList();
+    return nearby.isEmpty() ? offerers : subscribable.isEmpty() ? nearby : subscribable;
   }
 
   /** Leaves time for a vote and a commit vote of the most distant members. */
@@ -382,7 +380,12 @@ final class LaneRepair {
       isRelayBehind = true;
       fetcher.onProgress(sender);
     } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= parentHeight) {
-      delay.onOvertakenAnswer(clock.getNowMs() - requestedMs);
+      long answerMs = clock.getNowMs() - requestedMs;
+      // Otherwise a hub and one more liar could lengthen the delay, and slow down every vote.
+      if (!hasHub.getAsBoolean()
+          || (sender == lane.getLeader() && answerMs > timing.requestTimeoutMs())) {
+        delay.onOvertakenAnswer(answerMs);
+      }
     }
   }
 }

@@ -77,7 +77,7 @@ final class LaneRuntime {
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
-    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, topologies::isRelayParent, peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
+    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, topologies::hasHub, peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
     lane.addOrderListener(this::onOrdered);
   }
 
@@ -237,8 +237,8 @@ final class LaneRuntime {
           new Arrival(
               sender, proposal, body.getEncoding(), body.getBundles(), isRelayed, pushedBytes);
     }
+    repair.onDelivery(sender, delivery, isParentPush(sender, delivery));
     updateSources(sender, delivery, isNew);
-    repair.onDelivery(sender, delivery, !org.zinnia.tierlog.protocol.T.on('a') || isParentPush(sender, delivery));
     if (arrival != null) {
       receiver.addBatch(arrival);
     }
@@ -248,18 +248,15 @@ final class LaneRuntime {
     if (isParentPush(sender, delivery)) {
       boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
       sources.onParentPush(sender, !isNew && !isNewest);
-    } else if (isNew && (isNeighbor.test(sender) || isFellowValidator(sender)) && !environment.isCatchingUp().getAsBoolean()) {
+    } else if (isNew && (isNeighbor.test(sender) || (voter != null && sender == lane.getLeader())) && !environment.isCatchingUp().getAsBoolean()) {
       sources.onFirstDelivery(sender, delivery.pulled());
     }
   }
 
   private boolean isParentPush(int sender, BatchDelivery delivery) {
-    return !delivery.pulled() && (sender == lane.getLeader() || topologies.isRelayParent(sender));
-  }
-
-  /** Returns whether both this replica and {@code member} vote in the lane, and it does not lead. */
-  boolean isFellowValidator(int member) {
-    return org.zinnia.tierlog.protocol.T.on('e') && voter != null && lane.getCommittee().contains(member) && member != lane.getLeader();
+    return !delivery.pulled()
+        && (topologies.isRelayParentOf(sender, delivery.proposal())
+            || !sources.isSubstitute(sender));
   }
 
   private boolean isPushSource(int member) {

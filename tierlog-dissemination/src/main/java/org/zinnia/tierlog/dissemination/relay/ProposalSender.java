@@ -81,7 +81,7 @@ public final class ProposalSender {
     List<Integer> bodyReceivers = new ArrayList<>();
     List<Integer> headerReceivers = new ArrayList<>();
     for (int member : members) {
-      boolean isSupplied = route.receivers().contains(member);
+      boolean isSupplied = route.receivers().contains(member) || relay.isSubscribed(member);
       boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
       (getsBody ? bodyReceivers : headerReceivers).add(member);
     }

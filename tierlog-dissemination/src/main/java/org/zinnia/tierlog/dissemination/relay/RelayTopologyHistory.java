@@ -78,6 +78,18 @@ public final class RelayTopologyHistory {
     return routes.values().stream().anyMatch(route -> route.relayParent() == member);
   }
 
+  public boolean isRelayParentOf(int member, Proposal batch) {
+    return getRoute(batch).relayParent() == member;
+  }
+
+  /** Returns whether this replica is a validator that gets large batches through a hub. */
+  public boolean hasHub() {
+    int relayParent = getLatest().relayParent();
+    return committee.contains(self)
+        && relayParent >= 0
+        && relayParent != committee.getLeader(getLatestView());
+  }
+
   /** Keeps a relay topology if it is new and valid. */
   public void addTopology(int sender, RelayTopology topology) {
     Rank rank = topology.getRank(epoch);
