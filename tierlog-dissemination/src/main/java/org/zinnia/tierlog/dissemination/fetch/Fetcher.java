@@ -41,7 +41,8 @@ public final class Fetcher {
   private static final int MIN_ANSWER_BYTES_PER_MS = 200;
 
   /**
-   * After a silent peer, one in this region has the timeout divided by this to begin its answer.
+   * For a while after a silent peer, one in this region has the timeout divided by this to begin
+   * its answer.
    */
   private static final int NEARBY_TIMEOUT_DIVISOR = 3;
 
@@ -84,7 +85,7 @@ public final class Fetcher {
   private int source = NONE;
   private int lastHelpfulPeer = NONE;
   private long requestedMs;
-  private long suspicionEndMs;
+  private long shortTimeoutEndMs;
   private boolean hasProgress;
   private int failureCount;
   private int timeoutExponent;
@@ -167,15 +168,20 @@ public final class Fetcher {
         likelyHolders.stream().filter(peer -> peer != outbox.getSelf()).toList();
     if (candidates.stream().allMatch(this::isAvoided)
         || !(isRetryingQuickly || failureCount % 3 == 0)) {
-      List<Integer> pool = failureCount % 2 == 0 ? committee : members;
-      if (org.zinnia.tierlog.protocol.T.on('n') && failureCount % 4 == 1 && nearbyPeers.size() > SAMPLE_SIZE) pool = nearbyPeers;
       candidates =
           failureCount == 0 && lastHelpfulPeer != NONE && !isAvoided(lastHelpfulPeer)
               ? List.of(lastHelpfulPeer)
-              : samplePeers(pool, isRetryingQuickly ? leader : NONE);
+              : samplePeers(selectPool(), isRetryingQuickly ? leader : NONE);
     }
     awaitAnswer(selector.selectPeer(candidates, clock.getNowMs()));
     outbox.send(source, request);
+  }
+
+  private List<Integer> selectPool() {
+    if (failureCount % 2 == 0) {
+      return committee;
+    }
+    return failureCount % 4 == 1 && nearbyPeers.size() > SAMPLE_SIZE ? nearbyPeers : members;
   }
 
   private List<Integer> samplePeers(List<Integer> pool, int excludedPeer) {
@@ -246,7 +252,7 @@ public final class Fetcher {
   /** Avoids a peer as if a request to it had timed out. */
   public void avoidPeer(int peer) {
     selector.recordFailure(peer, clock.getNowMs());
-    suspicionEndMs = clock.getNowMs() + MAX_BACKOFF_TIMEOUTS * timing.requestTimeoutMs();
+    shortTimeoutEndMs = clock.getNowMs() + MAX_BACKOFF_TIMEOUTS * timing.requestTimeoutMs();
   }
 
   /** Reports that {@code peer} may have crashed, so that no request waits for it. */
@@ -300,8 +306,11 @@ public final class Fetcher {
     distantPeer = isLong && isUseful ? peer : NONE;
     source = NONE;
     long elapsedMs = clock.getNowMs() - requestedMs;
-    boolean wasCutShort = org.zinnia.tierlog.protocol.T.on('q') && answerExponent > 0 && hasProgress && elapsedMs < timing.requestTimeoutMs();
-    answerExponent = wasCutShort ? 0 : Math.max(answerExponent - 1, 0);
+    // A quick answer shows that the earlier timeouts, which limited its size, had no queue as
+    // cause.
+    boolean wasTruncated =
+        answerExponent > 0 && hasProgress && elapsedMs < timing.requestTimeoutMs();
+    answerExponent = wasTruncated ? 0 : Math.max(answerExponent - 1, 0);
     if (isUseful) {
       selector.recordSuccess(peer, elapsedMs);
       lastHelpfulPeer = hasHelped ? peer : NONE;
@@ -312,7 +321,7 @@ public final class Fetcher {
       if (hasContinuation) {
         awaitAnswer(peer);
       }
-    } else if (!wasCutShort) {
+    } else if (!wasTruncated) {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
           peer,
@@ -340,7 +349,7 @@ public final class Fetcher {
    * A block waits for the unluckiest of thousands of fetches, which meets several liars in a row.
    */
   private boolean isQuickAnswerExpected(int peer) {
-    return (org.zinnia.tierlog.protocol.T.on('t') ? clock.getNowMs() < suspicionEndMs : !timedOutPeers.isEmpty() && failureCount > 1)
+    return clock.getNowMs() < shortTimeoutEndMs
         && timeoutExponent == 0
         && peer != distantPeer
         && nearbyPeers.contains(peer);

@@ -67,7 +67,7 @@ public final class Dissemination {
                         lane,
                         topologies.get(lane.getIndex()),
                         gossip::isNeighbor,
- this::maySubscribe))
+                        this::maySubscribe))
             .toList();
     // Lanes share only which peers are silent. With shared latencies, all would ask the same peer.
     List<Fetcher> fetchers = runtimes.stream().map(LaneRuntime::getFetcher).toList();
@@ -135,7 +135,12 @@ public final class Dissemination {
     Relay relay = getRuntime(subscription).getRelay();
     Lane lane = lanes.get(subscription.engine().lane());
     if (lane.getLeader() == self && lane.getCommittee().contains(sender)) {
-      relay.setSubscribed(sender, subscription.isActive());
+      // A relay uploads one copy for each other lane. The leader does not relay, so it has that
+      // room.
+      relay.setSubscribed(
+          sender,
+          subscription.isActive()
+              && (relay.isSubscribed(sender) || relay.countSubscribers() < lanes.size() - 1));
       return;
     }
     if (!gossip.isNeighbor(sender)) {

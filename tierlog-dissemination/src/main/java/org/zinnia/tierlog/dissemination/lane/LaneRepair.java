@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.dissemination.lane;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,11 +47,10 @@ final class LaneRepair {
   private final Fetcher fetcher;
   private final RepairDelay delay;
   private final ChunkAssembler assembler;
-  private final BooleanSupplier hasHub;
+  private final BooleanSupplier mayBypassHub;
 
   /** Whether a peer would accept one more subscription of this replica. */
   private final IntPredicate maySubscribe;
-
 
   /** By neighbour: the unverified certificate of a batch that it holds and this replica lacks. */
   private final Map<Integer, QuorumCertificate> offers = new LinkedHashMap<>();
@@ -96,10 +94,10 @@ final class LaneRepair {
       Lane lane,
       OrphanBuffer orphans,
       ChunkAssembler assembler,
-      BooleanSupplier hasHub,
+      BooleanSupplier mayBypassHub,
       IntPredicate maySubscribe) {
     this.maySubscribe = maySubscribe;
-    this.hasHub = hasHub;
+    this.mayBypassHub = mayBypassHub;
     this.assembler = assembler;
     this.clock = clock;
     this.store = store;
@@ -129,7 +127,11 @@ final class LaneRepair {
     return fetcher.isExpected(peer);
   }
 
-  /** Reports an expected batch, before it is stored. */
+  /**
+   * Reports an expected batch, before it is stored.
+   *
+   * @param isParentPush false for a substitute's push, whose duplicates do not indicate congestion
+   */
   void onDelivery(int sender, BatchDelivery delivery, boolean isParentPush) {
     ProposalRef batch = delivery.proposal().getRef();
     boolean isDuplicate = chain.hasReached(batch);
@@ -143,10 +145,10 @@ final class LaneRepair {
     } else {
       pushedHeight = batch.height();
       chunkDeadlineMs = 0;
-      if (isParentPush && isDuplicate && !hasHub.getAsBoolean()) {
+      if (isParentPush && isDuplicate && !isHubSuspected()) {
         delay.onLatePush();
       }
-      if (isParentPush && (!isDuplicate || !org.zinnia.tierlog.protocol.T.on('a'))) {
+      if (isParentPush && !isDuplicate) {
         parentHeight = batch.height();
       }
 
@@ -273,12 +275,10 @@ final class LaneRepair {
       return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
     }
     long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
-    long silentSinceMs = isRelayBehind && org.zinnia.tierlog.protocol.T.on('s') ? pushedMs : Math.max(missingSinceMs, pushedMs);
+    long silentSinceMs = isRelayBehind ? pushedMs : Math.max(missingSinceMs, pushedMs);
     return clock.isDue(chunkDeadlineMs)
         && clock.isDue(
-            Math.min(
-                silentSinceMs + delayMs,
-                missingSinceMs + MAX_LAG_FACTOR * delayMs));
+            Math.min(silentSinceMs + delayMs, missingSinceMs + MAX_LAG_FACTOR * delayMs));
   }
 
   private @Nullable QuorumCertificate findMissingCommit() {
@@ -328,18 +328,27 @@ final class LaneRepair {
   }
 
   private List<Integer> listLikelyHolders(boolean isForVote) {
-    // Without a hub, a late batch means a busy leader, which is then not the first to be asked.
+    // Unless a hub is the cause, a late batch means a busy leader, which is then not asked first.
     if (isForVote
         && !fetcher.isAvoided(lane.getLeader())
-        && (hasHub.getAsBoolean()
+        && (isHubSuspected()
             || isRelayBehind
             || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs())) {
       return List.of(lane.getLeader());
     }
+
     List<Integer> offerers = listOfferers();
     List<Integer> nearby = fetcher.filterNearbyPeers(offerers);
     List<Integer> subscribable = nearby.stream().filter(maySubscribe::test).toList();
-    return nearby.isEmpty() ? offerers : subscribable.isEmpty() ? nearby : subscribable;
+    if (!subscribable.isEmpty()) {
+      return subscribable;
+    }
+    return nearby.isEmpty() ? offerers : nearby;
+  }
+
+  /** Returns whether a late batch is attributed to this validator's hub, and not to congestion. */
+  boolean isHubSuspected() {
+    return mayBypassHub.getAsBoolean() && !delay.isLengthened();
   }
 
   /** Leaves time for a vote and a commit vote of the most distant members. */
@@ -382,7 +391,7 @@ final class LaneRepair {
     } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= parentHeight) {
       long answerMs = clock.getNowMs() - requestedMs;
       // Otherwise a hub and one more liar could lengthen the delay, and slow down every vote.
-      if (!hasHub.getAsBoolean()
+      if (!isHubSuspected()
           || (sender == lane.getLeader() && answerMs > timing.requestTimeoutMs())) {
         delay.onOvertakenAnswer(answerMs);
       }

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.dissemination.lane;
 
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
@@ -22,6 +21,7 @@ import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayReporter;
 import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -77,7 +77,18 @@ final class LaneRuntime {
     this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
     this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
-    this.repair = new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, topologies::hasHub, peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
+    this.repair =
+        new LaneRepair(
+            clock,
+            outbox,
+            random,
+            store,
+            epoch,
+            lane,
+            orphans,
+            assembler,
+            topologies::mayBypassHub,
+            peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
     lane.addOrderListener(this::onOrdered);
   }
 
@@ -151,7 +162,7 @@ final class LaneRuntime {
   /** Returns the unordered batches up to a request's target, or without it the committed ones. */
   List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
     ProposalRef target = request.target();
-    ProposalRef tip = !org.zinnia.tierlog.protocol.T.on('c') || lane.getChain().hasReached(target) ? target : lane.getStatus().committed();
+    ProposalRef tip = lane.getChain().hasReached(target) ? target : lane.getStatus().committed();
     return lane.getChain().getPath(0, tip).stream()
         .map(HeldBatch::stored)
         .filter(batch -> batch.ref().height() <= target.height())
@@ -248,8 +259,8 @@ final class LaneRuntime {
     if (isParentPush(sender, delivery)) {
       boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
       sources.onParentPush(sender, !isNew && !isNewest);
-    } else if (isNew && (isNeighbor.test(sender) || (voter != null && sender == lane.getLeader())) && !environment.isCatchingUp().getAsBoolean()) {
-      sources.onFirstDelivery(sender, delivery.pulled());
+    } else if (isNew && maySubstitute(sender) && !environment.isCatchingUp().getAsBoolean()) {
+      sources.onFirstDelivery(sender);
     }
   }
 
@@ -257,6 +268,10 @@ final class LaneRuntime {
     return !delivery.pulled()
         && (topologies.isRelayParentOf(sender, delivery.proposal())
             || !sources.isSubstitute(sender));
+  }
+
+  private boolean maySubstitute(int member) {
+    return isNeighbor.test(member) || (member == lane.getLeader() && repair.isHubSuspected());
   }
 
   private boolean isPushSource(int member) {

@@ -19,7 +19,6 @@ public final class PushSources {
   private final StepClock clock;
   private final Outbox outbox;
   private final long leaseMs;
-  private final int roundTripMs;
   private final EngineId engine;
 
   /** When each relay parent was last asked to pause. */
@@ -28,18 +27,10 @@ public final class PushSources {
   private int substitute = NONE;
   private long subscribedMs;
 
-  /** Until when the substitute counts as working, after a new batch that it has pushed. */
-  private long activeEndMs;
-
-  /** Until when even a timely push does not end the subscription, after a late one. */
-  private long distrustEndMs;
-  private long holdMs; private long failedMs = Long.MIN_VALUE / 2;
-
   public PushSources(StepClock clock, Outbox outbox, Parameters parameters, EngineId engine) {
     this.clock = clock;
     this.outbox = outbox;
     this.leaseMs = Relay.getLeaseMs(parameters);
-    this.roundTripMs = parameters.roundTripMs();
     this.engine = engine;
   }
 
@@ -48,19 +39,9 @@ public final class PushSources {
   }
 
   /** Subscribes to a neighbour that has been the first to deliver a batch, or renews that. */
-  public void onFirstDelivery(int neighbor, boolean isPulled) {
-    if (org.zinnia.tierlog.protocol.T.on('h') && substitute == NONE) {
-      holdMs = clock.getNowMs() - failedMs > holdMs + 8 * leaseMs ? 0 : Math.clamp(2 * holdMs, 2 * leaseMs, 8 * leaseMs);
-      failedMs = clock.getNowMs();
-      distrustEndMs = failedMs + holdMs;
-    }
+  public void onFirstDelivery(int neighbor) {
     if (neighbor != substitute) {
-      if (org.zinnia.tierlog.protocol.T.on('k') && substitute != NONE && clock.getNowMs() < activeEndMs) {
-        return;
-      }
       unsubscribe();
-    } else if (!isPulled) {
-      activeEndMs = clock.getNowMs() + roundTripMs;
     }
     if (substitute == NONE || clock.getNowMs() - subscribedMs > leaseMs / 2) {
       substitute = neighbor;
@@ -75,10 +56,7 @@ public final class PushSources {
    * @param isLate whether this replica already holds a later batch than the pushed one
    */
   public void onParentPush(int relayParent, boolean isLate) {
-    if (isLate && org.zinnia.tierlog.protocol.T.on('g')) {
-      distrustEndMs = Math.max(distrustEndMs, clock.getNowMs() + leaseMs / 2);
-    }
-    if (!isLate && clock.getNowMs() >= distrustEndMs) {
+    if (!isLate) {
       unsubscribe();
     } else if (substitute != NONE && substitute != relayParent) {
       pauseRelayParent(relayParent);

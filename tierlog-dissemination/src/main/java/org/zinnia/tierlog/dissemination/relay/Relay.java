@@ -158,6 +158,10 @@ public final class Relay {
     return subscriptionEndsMs.getOrDefault(member, 0L) > clock.getNowMs();
   }
 
+  public long countSubscribers() {
+    return subscriptionEndsMs.keySet().stream().filter(this::isSubscribed).count();
+  }
+
   public void poll() {
     if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
       flush();

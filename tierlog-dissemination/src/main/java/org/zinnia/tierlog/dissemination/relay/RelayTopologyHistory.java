@@ -21,6 +21,12 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 public final class RelayTopologyHistory {
   private static final int MAX_ROUTE_COUNT = 32;
 
+  /**
+   * A link is sized for one copy of each lane. All validators may bypass their hubs at once, which
+   * would saturate the link of a leader with a larger committee.
+   */
+  private static final int MAX_BYPASS_COPIES_PER_LANE = 4;
+
   private final int self;
   private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
@@ -82,10 +88,11 @@ public final class RelayTopologyHistory {
     return getRoute(batch).relayParent() == member;
   }
 
-  /** Returns whether this replica is a validator that gets large batches through a hub. */
-  public boolean hasHub() {
+  /** Returns whether this replica is a validator behind a hub, which the leader could supply. */
+  public boolean mayBypassHub() {
     int relayParent = getLatest().relayParent();
     return committee.contains(self)
+        && committee.getSize() <= MAX_BYPASS_COPIES_PER_LANE * epoch.getLaneCount()
         && relayParent >= 0
         && relayParent != committee.getLeader(getLatestView());
   }

@@ -191,6 +191,20 @@ class FetcherTest {
     }
   }
 
+  @Test
+  void aQuickTruncatedAnswerRestoresTheAnswerSizeAndIsNoFailure() {
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+    assertThat(fetcher.getMaxAnswerBytes()).isLessThan(Fetcher.LONG_ANSWER_BYTES);
+    sendRequest();
+
+    fetcher.onProgress(2);
+    fetcher.onAnswerEnd(2, false);
+
+    assertThat(fetcher.getMaxAnswerBytes()).isEqualTo(Fetcher.LONG_ANSWER_BYTES);
+    assertThat(fetcher.isAvoided(2)).isFalse();
+  }
+
   private void sendRequest() {
     ProposalRef root = fixture.cluster.getLaneGenesis(0);
     fetcher.sendRequest(

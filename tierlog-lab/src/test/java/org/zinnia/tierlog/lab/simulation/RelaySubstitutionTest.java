@@ -2,15 +2,18 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
+import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -18,6 +21,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -34,9 +38,8 @@ class RelaySubstitutionTest {
   private long sentBytes;
   private long storedBytes;
 
-  @BeforeEach
-  void startCluster() {
-    ClusterSpec spec = ClusterSpec.create(28, 4, LoadScenario.CONTINENTAL);
+  private void startCluster(int memberCount) {
+    ClusterSpec spec = ClusterSpec.create(memberCount, 4, LoadScenario.CONTINENTAL);
     cluster =
         Fixtures.startCluster(
             Fixtures.addHooks(spec, createHooks()), Invariant::createSafetyInvariants);
@@ -46,6 +49,7 @@ class RelaySubstitutionTest {
   @ValueSource(booleans = {false, true})
   void neighborsPushInPlaceOfAFaultyRelay(boolean pushesLate) {
     this.pushesLate = pushesLate;
+    startCluster(28);
     cluster.getScheduler().runFor(3000);
     cluster.addObserver(new NoViewChange());
     IntStream.range(0, 4).forEach(stream -> cluster.addClient(new StreamId(0, stream), 40, 2000));
@@ -62,6 +66,43 @@ class RelaySubstitutionTest {
 
     assertThat(pulledBytes).isLessThan(storedBytes / 10);
     assertThat(sentBytes).isLessThan(storedBytes * 6 / 5);
+  }
+
+  @Test
+  void theLeaderPushesInPlaceOfAFaultyHub() {
+    startCluster(36);
+    Epoch epoch = cluster.getEpoch(0);
+    ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(0));
+    int leader = committee.getLeader(View.FIRST);
+    RelayPlan plan = RelayPlan.createFirst(epoch, committee);
+    int validator =
+        committee.getMembers().stream()
+            .filter(member -> member != leader && plan.getRelayParent(member) != leader)
+            .findFirst()
+            .orElseThrow();
+    cluster.getScheduler().runFor(3000);
+    cluster.addObserver(new NoViewChange());
+    cluster.addClient(new StreamId(0, 0), 100, 40_000);
+    faultyRelays.add(plan.getRelayParent(validator));
+    cluster.getScheduler().runFor(2000);
+
+    List<PeerMessage.BatchDelivery> deliveries = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (machine.getMember() == leader
+                && members.contains(validator)
+                && message instanceof PeerMessage.BatchDelivery batch
+                && batch.proposal().getBatch().hasContent()) {
+              deliveries.add(batch);
+            }
+          }
+        });
+    cluster.getScheduler().runFor(3000);
+
+    assertThat(deliveries).hasSizeGreaterThan(10).noneMatch(PeerMessage.BatchDelivery::pulled);
   }
 
   private ServerHooks createHooks() {

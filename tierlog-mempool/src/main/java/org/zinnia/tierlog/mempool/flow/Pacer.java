@@ -78,7 +78,6 @@ public final class Pacer {
     this.load = load;
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
-    if (org.zinnia.tierlog.protocol.T.on('r') && !load.isCongested()) reserveShare = 1;
     this.timing = Timing.derive(parameters);
     this.roundCost = Cost.computeRoundCost(committeeSize);
     this.minVoteWindow = roundCost;

@@ -1,0 +1,127 @@
+package org.zinnia.tierlog.dissemination.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.PeerMessageCodec;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.dissemination.relay.RelayExemption;
+import org.zinnia.tierlog.dissemination.relay.RelayPlan;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.Proposal;
+
+class LaneRepairTest {
+  private final LaneFixture fixture =
+      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
+  private final Epoch epoch = fixture.start.epoch();
+  private final int repairDelayMs = epoch.getTiming().repairDelayMs();
+  private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
+  private final EngineId engine = lane.getCommittee().getEngine();
+  private final int relayParent =
+      RelayPlan.createFirst(epoch, lane.getCommittee()).getRelayParent(0);
+  private final int neighbor =
+      IntStream.range(1, 8)
+          .filter(new TipGossip(fixture.clock, fixture.outbox, epoch, fixture.lanes)::isNeighbor)
+          .filter(member -> member != relayParent && member != lane.getLeader())
+          .findFirst()
+          .orElseThrow();
+  private final Dissemination dissemination =
+      new Dissemination(
+          fixture.clock,
+          fixture.outbox,
+          fixture.random,
+          fixture.store,
+          fixture.misbehavior,
+          new LaneEnvironment(
+              epoch, fixture.lanes, new RelayExemption(1, () -> false), _ -> {}, () -> false));
+  private final Proposal first = createBatch(lane.getChain().getRoot());
+  private final Proposal second = createBatch(first.getRef());
+
+  @Test
+  void aSubstitutesDuplicateDoesNotLengthenTheRepairDelay() {
+    fetchFirstBatch();
+    deliverBatch(neighbor, first, /* isPulled= */ false);
+
+    offerBatch(second);
+
+    assertThat(isRequestSentAfter(repairDelayMs)).isTrue();
+  }
+
+  @Test
+  void aSilentRelayParentIsNotAwaitedAgainForEachBatch() {
+    fetchFirstBatch();
+    deliverBatch(relayParent, first, /* isPulled= */ false);
+    offerBatch(second);
+    assertThat(isRequestSentAfter(repairDelayMs)).isFalse();
+    assertThat(isRequestSentAfter(repairDelayMs)).isTrue();
+    answerRequest(second);
+
+    offerBatch(createBatch(second.getRef()));
+
+    assertThat(isRequestSentAfter(0)).isTrue();
+  }
+
+  @Test
+  void aPeerThatLacksTheTargetAnswersWithItsCommittedBatches() {
+    deliverBatch(relayParent, first, /* isPulled= */ false);
+    lane.addVerifiedCertificate(fixture.cluster.certifyCommit(first));
+    dissemination.poll();
+
+    assertThat(
+            dissemination.selectAnswer(
+                new PeerMessage.BatchRequest(
+                    engine, 0, first.getParent(), second.getRef(), Limits.MAX_BATCH_BYTES, null)))
+        .extracting(StoredBatch::ref)
+        .containsExactly(first.getRef());
+  }
+
+  private Proposal createBatch(ProposalRef parent) {
+    return fixture.cluster.createBatch(lane.getIndex(), parent, BatchBody.EMPTY.getBatch());
+  }
+
+  private void fetchFirstBatch() {
+    offerBatch(first);
+    assertThat(isRequestSentAfter(repairDelayMs)).isTrue();
+    answerRequest(first);
+  }
+
+  private void answerRequest(Proposal batch) {
+    deliverBatch(neighbor, batch, /* isPulled= */ true);
+    dissemination.onMessage(neighbor, new PeerMessage.BatchResponseEnd(engine), List.of());
+  }
+
+  private void deliverBatch(int sender, Proposal batch, boolean isPulled) {
+    dissemination.onMessage(
+        sender, new PeerMessage.BatchDelivery(batch, null, isPulled, Bytes.EMPTY), List.of());
+  }
+
+  private void offerBatch(Proposal batch) {
+    fixture.listener.outgoing.clear();
+    QuorumCertificate commit = fixture.cluster.certifyCommit(batch);
+    dissemination.onLaneTips(
+        neighbor, new PeerMessage.LaneTips(epoch.getValidators().getEngine(), List.of(commit)));
+    dissemination.poll();
+  }
+
+  /** Advances the clock, and returns whether a request has been sent since the last offer. */
+  private boolean isRequestSentAfter(int delayMs) {
+    fixture.clock.setTime(fixture.clock.getNowMs() + delayMs, 0);
+    dissemination.poll();
+    return fixture.listener.outgoing.stream()
+        .map(packet -> Decoder.decodeAll(packet.frame(), PeerMessageCodec::decode))
+        .anyMatch(PeerMessage.BatchRequest.class::isInstance);
+  }
+}
