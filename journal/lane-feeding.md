@@ -4,7 +4,7 @@
 - **(b) By digest.** An entry replica sends each bundle to the whole committee, and the leader proposes only digests. This is commit `edabb186`, which is not part of the product.
   Its parent, `d0f550cb`, is (a) in every figure below.
 
-In both, the committee runs Byzantine agreement and holds the data before it votes. All figures are **simulated**.
+In both, the committee runs Byzantine agreement and holds the data before it votes. **We keep (a).** Figures are **simulated**, except under [Real processes](#real-processes).
 
 ## The form of (b)
 
@@ -57,19 +57,44 @@ With `--members 80 --committees 4 --load-mb-s 16 --capacity-mb-s 133 --warm-up-s
 | `split` | 15,335, with 680 unsaved when the run ended | 12,583 |
 | `overload_5x`: goodput in MB/s; p99 of members within their share; bytes fetched | 34; 5,955; 3% | 36; 6,727; 19% |
 
-Both commits predate the fix of [the slowest fetch](relay-rules.md#the-slowest-fetch), which probably decides the rows with withholding. The other lies, and the cases that need
-real processes, were not compared.
+Both commits predate the fix of [the slowest fetch](relay-rules.md#the-slowest-fetch), which probably decides the rows with withholding. The other lies were not compared.
 
-## Recommendation
+We had expected (b) to lose on messages. It was instead faster in every run without liars or overload, so we first recommended completing it.
+Two cases could reverse that, and we then measured both:
 
-**Keep (a) until (b) has been completed and compared on real processes, and then adopt (b) if the gain holds.** We expected (b) to lose on messages. It was instead faster in every run
-without liars or overload: by 7 to 13% when nothing fails, by 15 to 25% when leaders crash or pause, and by 37% with a paused third on the global network. Only (b) meets 1.5 s with paused leaders.
+| Case | (a) | (b) |
+|---|---|---|
+| A third (`even`) of the entry replicas and spreaders give bundles only to the leader: worst second for seeds 1 to 4, ms | Not possible | 1,025, 960, 1,090, 1,114, with 17% of the bytes fetched |
+| `overload_5x` as above without recovery, seeds 2 and 3: goodput, MB/s | 37, 33 | 35, 34 |
+| The same: p99 of members within their share, ms | 1,530, 1,910 | 2,751, 3,441 |
 
-It is a prototype, and these gaps could reverse that result:
+The lie, a local change of `DataWithholder`, is milder than we feared: it doubles the latency. The overload misses the 2 s.
 
-- The simulator understates the number of bundles, and opens all connections in advance. (b) keeps a bulk connection busy from every small bank to each of its lanes' validators.
-- A lying entry replica or spreader can give a bundle only to the leader. Every validator then fetches the whole batch from it. The lab's withholder still serves a quorum, so this was not
-  measured. It needs fetches of single bundles, and a leader that stops trusting that source.
-- Under overload, digests probably overtake their bundles: a fifth of the bytes were fetched.
-- The validators' pool has no quota for each sender, a spreader sends 24 copies of anything, and the entry replica that a bundle names is not authenticated.
-- [Chunks](chunks.md) are off. The spreader would have to send them.
+## Real processes
+
+The two commits alternated three times on a 32-core AMD EPYC virtual machine, with seeds 1 to 3 of `bench stress` and the emulated continental network.
+The last three cases ran side by side on 16, 8 and 8 cores. Overloads had `--overload-factor 2`, and the paused third's run ended 5 s after the fault.
+
+| Case | (a) | (b) |
+|---|---|---|
+| 28 replicas, normal p99, ms | 794, 554, 631 | 671, 569, 582 |
+| `fault/third-paused`: p99 during the fault | 1,381, 1,041, 1,280 | 1,412, 1,158, 1,165 |
+| The same: worst second | 1,844, 1,318, 4,714 | 1,876, 1,479, 1,704 |
+| `overload/links-300`: goodput, /s | 58,293, 55,987, 56,271 | 29,939, 34,238, 37,633 |
+| The same: the quiet member's p99 | 1,605, 1,436, 1,684 | 2,339, 3,854, 1,787 |
+| `overload/links-20` | 3,393, 3,623, 3,250/s, and all saved | Stopped 60 s into the run, at 992, 1,656 and 1,810/s, with 34,000 to 48,000 outstanding |
+| `traffic/small-bundles`: p99 | 1,138, 719, 754 | 2,304, 952, 675 |
+
+The 4,714 ms of (a) came after the paused replicas had resumed, with eleven leaders replaced, and was not traced. The host withheld much CPU in (a)'s first run.
+Committees here have 7 or 4 members and no hubs, so these runs cannot show the hop that (b) saves in a committee of 20.
+
+## Decision
+
+**Keep (a).** With limited links, (b) loses a third to a half of the goodput, where the target is 90% of the best. The probable cause is in its design: the leader's windows bound what it
+has proposed, but (b)'s copies travel before any proposal, from senders that no window sees. Digests then overtake their bundles, and validators fetch those a second time.
+Repairing that needs acknowledgements before a proposal, which cost the hop that (b) saves.
+
+It would also need a quota for each sender in the validators' pool, authenticated entry replicas, fetches of single bundles, and [chunks](chunks.md) from spreaders. It removes no rule of flow control.
+
+A new leader that starts with what it holds cannot be had cheaply in (a), where validators hold only proposed bundles. (a) has since closed much of the gap in other ways:
+at `48766128`, seed 1 gives 541 ms without a fault, 1,252 ms for `pause:leaders` and 1,915 ms for `pause:even`. (b) was not rebased, and would share some of those gains.

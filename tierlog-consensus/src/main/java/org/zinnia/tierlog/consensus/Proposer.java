@@ -33,6 +33,7 @@ final class Proposer {
   private final StepClock clock;
   private final ProposalPacer pacer;
   private final UplinkMonitor uplink;
+  private final UplinkRateMonitor uplinkRate;
 
   private final Deadline nextHeartbeat;
   private final Deadline nextRetransmission;
@@ -95,6 +96,7 @@ final class Proposer {
     this.clock = clock;
     this.pacer = new ProposalPacer(config, clock);
     this.uplink = new UplinkMonitor(config, clock);
+    this.uplinkRate = new UplinkRateMonitor(config, clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
   }
@@ -115,6 +117,9 @@ final class Proposer {
       return null;
     }
     uplink.onVote(member, height);
+    if (!vote.getEngine().isTopLayer()) {
+      uplinkRate.onVote(member, height, pending.message().proposal().getBatch().byteCount());
+    }
     AggregateSignature signature =
         isForwarded
             ? pending.votes().addForwardedShare(member, vote.signature())
@@ -172,10 +177,14 @@ final class Proposer {
 
   /** Returns whether this leader should resign, because its own link delays every round. */
   boolean isUplinkSlow() {
-    return uplink.isUplinkSlow();
+    return uplink.isUplinkSlow() || uplinkRate.isUplinkSlow();
   }
 
   void poll() {
+    if (host.isSendingChunks()) {
+      uplinkRate.resetRate();
+    }
+    uplinkRate.poll();
     if (isUplinkSlow()) {
       // The resignation needs the link.
       return;

@@ -236,6 +236,11 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   }
 
   @Override
+  public boolean isSendingChunks() {
+    return publisher.isSendingChunks();
+  }
+
+  @Override
   public boolean isBodyArriving() {
     return lane.isBodyArriving();
   }

@@ -118,6 +118,10 @@ public final class ChunkScheduler {
     return chunkedBytes;
   }
 
+  public boolean hasTransfer() {
+    return transfer != null;
+  }
+
   /** Sends the chunks that are due. */
   public void poll() {
     while (transfer != null && !transfer.isComplete() && clock.isDue(transfer.getNextChunkMs())) {

@@ -76,6 +76,10 @@ public final class BatchPublisher {
     return chunks.selectBody(height, mempool);
   }
 
+  public boolean isSendingChunks() {
+    return chunks != null && chunks.hasTransfer();
+  }
+
   /** Sends the chunks that are due, if this replica leads {@code view}. */
   public void pollChunks(View view) {
     if (!view.equals(ledView)) {
