@@ -292,6 +292,35 @@ class RetentionCommandsTest {
     assertThat(readPaidAmount()).isEqualTo(127);
   }
 
+  /** Bug 750. */
+  @Test
+  void aSettledTransactionWhoseKeyIsLostIsNeverReportedAsRejected() throws Exception {
+    String message = TestGateway.createMessage("paid", "0.01", "EUR");
+    List<String> messages =
+        List.of(
+            message,
+            message.replace("</TxId>", "</TxId><UETR>0fffffff-ffff-7000-8000-000000000000</UETR>"));
+    try (TestGateway gateway = startGateway("first")) {
+      for (String xml : messages) {
+        assertThat(gateway.postMessage(xml).body()).contains("<TxSts>ACSC");
+      }
+    }
+    pruneAllRecords();
+
+    try (TestGateway wiped = startGateway("wiped")) {
+      for (String xml : messages) {
+        // This header makes the gateway order a rejection of the transaction.
+        String unknownPayee =
+            xml.replace(
+                "</GrpHdr>",
+                "<InstdAgt><FinInstnId><BICFI>ZZZZDEFF</BICFI></FinInstnId></InstdAgt></GrpHdr>");
+        assertThat(wiped.postMessage(unknownPayee).body()).contains("\"status\":410");
+        assertThat(wiped.postMessage(xml).body()).contains("\"status\":410");
+      }
+    }
+    assertThat(readPaidAmount()).isEqualTo(2);
+  }
+
   private void pruneAllRecords() throws Exception {
     setRetention(2);
     waitUntilPruned(client.refreshFloor().join().logSize() - 1);

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
+import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -234,14 +235,17 @@ public final class FileSettlement {
   /** Returns a conflict, by position, for each key that is in use. */
   private Map<Integer, SubmitResult> findConflicts(
       List<FileTransaction> transactions, long deadlineNs) {
-    Map<String, SavedPayment> payments =
-        router.findPayments(
+    FoundPayments found =
+        router.lookUpKeys(
             transactions.stream().map(FileTransaction::key).filter(Objects::nonNull).toList(),
             deadlineNs);
     Map<Integer, SubmitResult> conflicts = new HashMap<>();
     for (FileTransaction transaction : transactions) {
       String key = transaction.key();
-      SavedPayment saved = payments.get(key);
+      if (key != null && found.isOutcomeUnknown(key, /* isMessage= */ true)) {
+        throw ApiException.createOutcomeUnknown(key);
+      }
+      SavedPayment saved = found.payments().get(key);
       if (key != null && saved != null) {
         conflicts.put(
             transaction.position(),

@@ -12,8 +12,13 @@ public record FoundPayments(
     Map<String, SavedPayment> payments, long cutoffMs, Optional<KeyGap> gap) {
   /** Returns whether {@code key} may have a payment that the gateways have forgotten. */
   public boolean isOutcomeUnknown(String key) {
+    return isOutcomeUnknown(key, /* isMessage= */ false);
+  }
+
+  /** {@code isMessage} is as in {@link KeyGap#mayHoldKey}. */
+  public boolean isOutcomeUnknown(String key, boolean isMessage) {
     return !payments.containsKey(key)
         && (DatedKeys.isDatedBefore(key, cutoffMs)
-            || gap.filter(skipped -> skipped.mayHoldKey(key, /* isMessage= */ false)).isPresent());
+            || gap.filter(skipped -> skipped.mayHoldKey(key, isMessage)).isPresent());
   }
 }

@@ -290,10 +290,12 @@ public final class PaymentWriter {
                 digest.equals(earlier.digest()) ? Status.REPLAYED : Status.CONFLICT,
                 earlier.id(),
                 earlier.index());
+    // A rejection forbids only later payments, so it does not exclude one in the gap.
     return findPaymentIn(key, tableRows, toResult)
         .or(
             () ->
                 Optional.ofNullable(payment.rejectionKey())
+                    .filter(_ -> !mayBeInGap(payment))
                     .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
         .or(
             () ->
@@ -310,13 +312,7 @@ public final class PaymentWriter {
   private Optional<SubmitResult> findRefusal(
       EncodedPayment payment, boolean matchesApplication, long nowMs) {
     String key = payment.key();
-    KeyGap gap = table.getGap().orElse(null);
-    // Repeating a rejection is harmless.
-    boolean mayBeInGap =
-        gap != null
-            && !RejectionRecord.isRejectionKey(key)
-            && gap.mayHoldKey(key, payment.isMessage());
-    if (mayBeInGap || DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
+    if (mayBeInGap(payment) || DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
       return Optional.of(SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN));
     }
     if (!matchesApplication) {
@@ -325,6 +321,14 @@ public final class PaymentWriter {
     return !payment.isMessage() && DatedKeys.isInFuture(key, nowMs)
         ? Optional.of(SubmitResult.createRefusal(key, Status.FUTURE_KEY))
         : Optional.empty();
+  }
+
+  private boolean mayBeInGap(EncodedPayment payment) {
+    KeyGap gap = table.getGap().orElse(null);
+    // Repeating a rejection is harmless.
+    return gap != null
+        && !RejectionRecord.isRejectionKey(payment.key())
+        && gap.mayHoldKey(payment.key(), payment.isMessage());
   }
 
   /** The table takes a cutoff only once it is ordered, so that every gateway refuses alike. */
