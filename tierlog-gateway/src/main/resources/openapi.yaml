@@ -943,7 +943,9 @@ components:
         time: { $ref: "#/components/schemas/BlockTime" }
     FeedPayment:
       type: object
-      description: "`idempotency_key` is the payer's, and absent if the payer used no gateway."
+      description: |
+        `idempotency_key` is that of the member in `id`. It is absent if that member used no gateway,
+        or is neither the payer nor the feed's member, as for another member's post or defunding.
       required: [index, id, from, to, amount, attachment, message_check, outcome, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }

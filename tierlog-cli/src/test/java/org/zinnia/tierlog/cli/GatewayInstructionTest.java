@@ -30,8 +30,13 @@ import org.zinnia.tierlog.gateway.v1.SubmitResult;
 import org.zinnia.tierlog.gateway.v1.SubmitStatus;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.state.JarInstruction;
@@ -196,6 +201,72 @@ class GatewayInstructionTest {
         assertThat(gateway.sendGet("tables/" + query).statusCode()).as(query).isEqualTo(400);
       }
     }
+  }
+
+  /** Bug 751. */
+  @Test
+  void aTransactionWithTheKeyOfAnInstructionIsRejectedAsADuplicate() throws Exception {
+    try (TestGateway gateway = startGateway(0, "writer")) {
+      submitTwice(gateway, "key", "{'open_account':{'account':'0:5','currency':'JPY'}}", "opened");
+      assertThat(gateway.postMessage(createMessage("key", "1", "EUR")).body())
+          .contains("<TxSts>RJCT", "AM05");
+    }
+  }
+
+  /** Bug 752. */
+  @Test
+  void aFeedShowsTheExpiryAndAttachmentOfALegButNoKeyOfAThirdParty() throws Exception {
+    String legs = "'legs':[{'from':'0:0','to':'1:0','amount':9,'currency':'EUR'}]";
+    String terms = "{" + legs + ",'expires_at':'2999-01-01T00:00Z'}";
+    try (TestGateway payer = startGateway(0, "payer");
+        TestGateway payee = startGateway(1, "payee")) {
+      long id = submitTwice(payer, "reserve", "{'reserve':" + terms + "}", "reserved");
+      long postIndex =
+          submitTwice(
+              payee,
+              "invoice-1",
+              "{'post_reservation':{'reservation_id':" + id + "," + legs + "}}",
+              "settled");
+      assertThat(readPayment(payer, 0, postIndex).has("idempotency_key")).isFalse();
+      assertThat(readPayment(payee, 1, postIndex).path("idempotency_key").asString())
+          .isEqualTo("invoice-1");
+
+      JsonNode linked =
+          readPayment(
+              payee,
+              1,
+              submitTwice(payer, "linked", "{'linked_transfers':" + terms + "}", "settled"));
+      assertThat(linked.path("expires_at").asString()).startsWith("2999-01-01");
+      assertThat(linked.get("attachment").asString()).isEmpty();
+
+      AccountId from = new AccountId(0, 0);
+      AccountId to = new AccountId(1, 0);
+      Leg leg = new Leg(from, to, 100, CurrencyCode.parse("EUR"));
+      Bytes instruction =
+          new Encoder()
+              .write(new LedgerInstruction.LinkedTransfers(Transfer.NO_EXPIRY, List.of(leg)))
+              .writeFixedBytes(Bytes.encodeUtf8(createMessage("sdk", "1", "EUR")))
+              .toBytes();
+      try (ClientContext context =
+          new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+        TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
+        long index = client.submit(instruction).receipt().join().getIndex();
+        assertThat(readPayment(payee, 1, index).get("message_check").asString())
+            .isEqualTo("agrees");
+      }
+    }
+  }
+
+  private static JsonNode readPayment(TestGateway gateway, int member, long index)
+      throws Exception {
+    return gateway
+        .sendGet(
+            "members/%d/payments?first_index=%d&end_index=%d".formatted(member, index, index + 1))
+        .body()
+        .lines()
+        .flatMap(line -> Json.MAPPER.readTree(line).path("payments").valueStream())
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Bug 730. */

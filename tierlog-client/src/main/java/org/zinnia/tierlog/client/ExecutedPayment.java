@@ -45,11 +45,22 @@ public record ExecutedPayment(
             : outcome == Outcome.SETTLED;
     List<Leg> legs =
         instruction != null && isListed ? instruction.listSettledLegs(signer) : List.of();
+    Bytes attachment = Bytes.EMPTY;
+    long expiresAtMs = Transfer.NO_EXPIRY;
+    if (instruction instanceof LedgerInstruction.LinkedTransfers linked) {
+      expiresAtMs = linked.expiresAtMs();
+      // A single leg is how a payment names its currency.
+      if (legs.size() == 1) {
+        int offset = LedgerInstruction.LinkedTransfers.SINGLE_LEG_BYTES;
+        attachment = entry.instruction().slice(offset, entry.instruction().getLength() - offset);
+      }
+    }
     List<ExecutedPayment> payments = new ArrayList<>();
     for (int index = 0; index < legs.size(); index++) {
       Leg leg = legs.get(index);
       if (leg.involvesMember(member)) {
-        Transfer transfer = new Transfer(leg.payer(), leg.payee(), leg.amount(), Bytes.EMPTY);
+        Transfer transfer =
+            new Transfer(leg.payer(), leg.payee(), leg.amount(), attachment, expiresAtMs);
         payments.add(
             new ExecutedPayment(
                 entry, transfer, outcome, timestampMs, new LegInfo(index, leg.currency())));

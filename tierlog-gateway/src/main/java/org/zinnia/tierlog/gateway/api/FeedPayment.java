@@ -20,7 +20,8 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 /**
  * A transfer in a member's feed.
  *
- * @param idempotencyKey the payer's, or null if the payer used no gateway
+ * @param idempotencyKey that of the member in {@code id}, if it has used a gateway and is the payer
+ *     or the feed's member; otherwise null
  * @param attachment as the payer's caller sent it; empty if it is encrypted for other keys
  * @param time of the block that ordered it
  * @param leg with {@code currency}, null unless it is one leg of the instruction at {@code index}
@@ -42,20 +43,30 @@ public record FeedPayment(
   /** The last time that RFC 3339 can express in UTC. Any payer can write a later expiry. */
   private static final long MAX_TIME_MS = Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
+  /** {@code executed} is in the feed of {@code member}. */
   static FeedPayment fromExecuted(
-      ExecutedPayment executed, MessageCipher cipher, @Nullable Participants participants) {
+      int member,
+      ExecutedPayment executed,
+      MessageCipher cipher,
+      @Nullable Participants participants,
+      @Nullable CurrencyCode defaultCurrency) {
     LogEntry entry = executed.entry();
 
     Optional<GatewayRecord> parsed = GatewayRecord.parse(entry.instruction());
     Payment payment = parsed.map(GatewayRecord::payment).orElse(null);
     Transfer transfer = payment == null ? executed.transfer() : payment.transfer();
-    CurrencyCode currency = payment == null ? null : payment.currency();
+    CurrencyCode currency = executed.leg() == null ? defaultCurrency : executed.leg().currency();
     Optional<Bytes> attachment =
-        payment == null ? Optional.of(transfer.attachment()) : cipher.readAttachment(payment);
+        payment == null
+            ? Optional.of(parsed.isPresent() ? Bytes.EMPTY : transfer.attachment())
+            : cipher.readAttachment(payment);
+    // Another member's post or defunding has a key of that member's choice.
+    int signer = entry.id().member();
+    boolean showsKey = signer == transfer.payer().member() || signer == member;
     return new FeedPayment(
         entry.index(),
         entry.id(),
-        parsed.map(GatewayRecord::findKey).orElse(null),
+        showsKey ? parsed.map(GatewayRecord::findKey).orElse(null) : null,
         transfer.payer(),
         transfer.payee(),
         transfer.amount(),

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
@@ -114,10 +115,14 @@ public final class LogFeeds {
         firstIndex,
         endIndex,
         page -> {
+          CurrencyCode defaultCurrency = findDefaultCurrency();
           List<FeedPayment> payments =
               page.payments().stream()
                   .filter(payment -> filter.selectsPayment(member, payment))
-                  .map(payment -> FeedPayment.fromExecuted(payment, cipher, participants))
+                  .map(
+                      payment ->
+                          FeedPayment.fromExecuted(
+                              member, payment, cipher, participants, defaultCurrency))
                   .toList();
           sink.accept(new PaymentPage(payments, page.nextIndex()));
         });
@@ -164,6 +169,15 @@ public final class LogFeeds {
         sink.accept(feed.readNextPage(this::awaitRead));
       }
     }
+  }
+
+  /** Returns null under a jar, and unless the ledger has a valid setting. */
+  private @Nullable CurrencyCode findDefaultCurrency() {
+    var application = identity.getConfiguration().application();
+    String code = application.settings().getOrDefault("default_currency", "");
+    return application.jarSha256() == null && code.matches("[A-Za-z]{3}")
+        ? CurrencyCode.parse(code)
+        : null;
   }
 
   private static void checkIndexes(long firstIndex, long endIndex) {

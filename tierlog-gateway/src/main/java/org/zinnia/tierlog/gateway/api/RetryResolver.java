@@ -110,7 +110,7 @@ final class RetryResolver {
       return new StatusReport.Rejected(entry.index(), rejection.reasonCode());
     }
     Payment saved = parsed.map(GatewayRecord::payment).orElse(null);
-    if (saved == null || !saved.idempotencyKey().equals(transaction.key())) {
+    if (parsed.map(GatewayRecord::findKey).filter(key -> key.equals(transaction.key())).isEmpty()) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "index "
@@ -120,7 +120,8 @@ final class RetryResolver {
               + "; repeat the same request");
     }
     Payment payment = transaction.payment();
-    if (!saved.isEncrypted()
+    if (saved == null
+        || !saved.isEncrypted()
         || (payment != null && payment.transfer().amount() != saved.transfer().amount())) {
       return new StatusReport.Conflict(entry.index());
     }
