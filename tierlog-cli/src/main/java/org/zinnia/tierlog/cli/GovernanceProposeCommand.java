@@ -149,7 +149,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             ParameterNames.replaceValues(current.parameters(), parameters),
             protocolVersion,
             createApplication(current.application(), jar));
-    if (proposal.application() != null) {
+    // The summary checks the settings of the built-in ledger.
+    if (proposal.application() != null && proposal.application().jarSha256() != null) {
       SettlementLedger.checkSettings(current, current.applyProposal(proposal), loader);
     }
     // An application that has stopped execution may fail or hang here too.
@@ -165,7 +166,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             epochs.getBoundaries(epoch.getNumber()).stream()
                 .map(OrderCertificate::toBytes)
                 .toList());
-    ProposalSummary summary = ProposalSummary.create(content, epoch);
+    ProposalSummary summary =
+        ProposalSummary.create(content, epoch, epochs.getBoundaries(epoch.getNumber()));
     if (jar != null) {
       cluster.resolveApplications().installJar(jar);
     }

@@ -84,9 +84,10 @@ final class GovernanceShowCommand implements Callable<Integer> {
 
     if (proposalFile != null) {
       ProposalFile content = GovernanceCommand.readProposal(proposalFile, epochs.getLatestEpoch());
+      Epoch proposalEpoch = GovernanceCommand.resolveProposalEpoch(content, epochs, epochOptions);
       ProposalSummary summary =
           ProposalSummary.create(
-              content, GovernanceCommand.resolveProposalEpoch(content, epochs, epochOptions));
+              content, proposalEpoch, epochs.getBoundaries(proposalEpoch.getNumber()));
       output.printResult(summary, summary::formatText);
       return ExitCodes.SUCCESS;
     }

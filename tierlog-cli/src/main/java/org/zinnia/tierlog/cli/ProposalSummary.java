@@ -25,7 +25,8 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.server.config.MemberChecks;
 
 /**
@@ -36,11 +37,12 @@ import org.zinnia.tierlog.server.config.MemberChecks;
 record ProposalSummary(
     String digest, long configurationNumber, String expiresAt, int quorum, List<String> changes) {
   /**
-   * Describes a proposal for the configuration of {@code epoch}.
+   * Describes a proposal for the configuration of {@code epoch}, to which the verified {@code
+   * boundaries} lead.
    *
    * @throws IllegalArgumentException if that epoch cannot adopt it
    */
-  static ProposalSummary create(ProposalFile file, Epoch epoch) {
+  static ProposalSummary create(ProposalFile file, Epoch epoch, List<OrderCertificate> boundaries) {
     GovernanceProposal proposal = file.proposal();
     Configuration current = epoch.getConfiguration();
     // The file holds bare members, which have not passed the checks of a descriptor.
@@ -55,8 +57,8 @@ record ProposalSummary(
     ApplicationSpec application = proposal.application();
     // A proposer's jar never runs in a process that can read a signer's key.
     if (application != null && application.jarSha256() == null) {
-      SettlementLedger.checkSettings(
-          current, current.applyProposal(proposal), ApplicationLoader.NONE);
+      ApplicationHistory history = new ApplicationHistory(epoch.getGenesis(), boundaries);
+      SettlementLedger.checkLedgerSettings(history, current, current.applyProposal(proposal));
     }
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {

@@ -114,11 +114,15 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
 
   /** Returns whether the genesis or any record has an application setting. */
   public boolean hasHadSettings() {
-    return Stream.concat(
-            Stream.ofNullable(genesis.application()),
-            boundaries.stream()
-                .flatMap(boundary -> Stream.ofNullable(findApplication(boundary.checkpoint()))))
-        .anyMatch(application -> !application.settings().isEmpty());
+    return streamApplications().anyMatch(application -> !application.settings().isEmpty());
+  }
+
+  /** Returns the last recorded settings of the built-in ledger, or null if there are none. */
+  public @Nullable ApplicationSpec findLastLedgerSpec() {
+    return streamApplications()
+        .filter(application -> application.jarSha256() == null)
+        .reduce((_, later) -> later)
+        .orElse(null);
   }
 
   /** Returns the height of the last record that changed the application or its settings, or 0. */
@@ -144,6 +148,13 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
       }
     }
     return recorded == null || recorded.jarSha256() == null;
+  }
+
+  private Stream<ApplicationSpec> streamApplications() {
+    return Stream.concat(
+        Stream.ofNullable(genesis.application()),
+        boundaries.stream()
+            .flatMap(boundary -> Stream.ofNullable(findApplication(boundary.checkpoint()))));
   }
 
   private static @Nullable ApplicationSpec findApplication(Checkpoint checkpoint) {
