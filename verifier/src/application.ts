@@ -53,6 +53,24 @@ export function isLedgerIndex(
   return !jar && !isReplaced;
 }
 
+/** Returns the first index from `index` on that is not the ledger's, or undefined. */
+export function findFirstJarIndex(
+  first: Application | undefined,
+  boundaries: Boundary[],
+  index: bigint,
+): bigint | undefined {
+  const startIndexes = boundaries
+    .filter(({ application }) => application?.jar)
+    .map(({ application, executedHeight, logSize }) =>
+      application?.isRetroactive
+        ? (boundaries.findLast(({ height }) => height <= executedHeight)?.logSize ?? 0n)
+        : logSize,
+    );
+  return [index, ...startIndexes]
+    .sort((left, right) => Number(left - right))
+    .find((candidate) => candidate >= index && !isLedgerIndex(first, boundaries, candidate));
+}
+
 /** Returns the names of the outcome codes in the state with `applicationDigest`, or throws. */
 export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffer) {
   const proof = Decoder.decodeHex(schemaProof, readStateProof);

@@ -116,3 +116,15 @@ test("rejects an entries proof with any byte changed", () => {
     assert.throws(() => verifyEntries(altered.toString("hex"), logRoot));
   }
 });
+
+// Bug 754. testdata/jar-period/generate.sh describes the test data.
+test("names the start of a jar's period, also if the member has no event in it", () => {
+  const verifier = new FeedVerifier(readTestData("../jar-period/genesis") as Genesis);
+  for (const member of [0, 1]) {
+    const indexes = ["0", "2"].map((cursor) => {
+      const page = readTestData(`../jar-period/member-${member}-from-${cursor}`) as FeedPage;
+      return verifier.verifyPage(page, { member, cursor }).firstJarIndex;
+    });
+    assert.deepEqual(indexes, [1n, undefined]);
+  }
+});

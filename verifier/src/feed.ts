@@ -1,6 +1,6 @@
 // The section "Feed page file" of docs/formats.md.
 
-import { isLedgerIndex } from "./application.js";
+import { findFirstJarIndex, isLedgerIndex } from "./application.js";
 import { readOrderCertificate, verifyOrder } from "./certificate.js";
 import { createFirstEpoch, createNextEpoch, type Epoch, type Genesis } from "./cluster.js";
 import { check, Decoder } from "./encoding.js";
@@ -60,6 +60,11 @@ export interface VerifiedFeedPage {
   /** Whether the feed has no later event in the state with `logSize`, which may be an old one. */
   isLast: boolean;
   logSize: bigint;
+  /**
+   * Defined if this page reaches an index, from its cursor's on, at which an application jar runs.
+   * A jar can move money without an event, so the member's payments are complete only below it.
+   */
+  firstJarIndex: bigint | undefined;
 }
 
 /** Verifies the feed pages of one cluster, and each epoch boundary only once. */
@@ -111,9 +116,7 @@ export class FeedVerifier {
       ...boundary.checkpoint,
       application: boundary.checkpoint.nextEpoch?.record?.application,
     }));
-    const hasHadJar =
-      this.#genesis.application?.jar_sha256 ||
-      boundaries.some(({ application }) => application?.jar);
+    const jarIndex = findFirstJarIndex(this.#genesis.application, boundaries, cursor.firstIndex);
     const events = proven.events
       .slice(0, omitted && proven.events.indexOf(omitted))
       .map(({ position, timestampMs, type, payload, hasInstruction }) => ({
@@ -122,15 +125,18 @@ export class FeedVerifier {
         type,
         payload,
         entry: hasInstruction ? entries.get(position) : undefined,
-        isOfLedger: !hasHadJar || isLedgerIndex(this.#genesis.application, boundaries, position),
+        isOfLedger:
+          jarIndex === undefined || isLedgerIndex(this.#genesis.application, boundaries, position),
       }));
     const isLast = proven.isLast && omitted === undefined;
+    const reachedIndex = isLast ? summary.logSize : (events.at(-1)?.position ?? -1n);
     return {
       events,
       nextCursor,
       certificate: page.order_certificate,
       isLast,
       logSize: summary.logSize,
+      firstJarIndex: jarIndex !== undefined && jarIndex <= reachedIndex ? jarIndex : undefined,
     };
   }
 

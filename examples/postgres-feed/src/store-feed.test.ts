@@ -3,7 +3,10 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -105,4 +108,37 @@ test("stores each payment once, through kills of consumers and the database", {
     }
   }
   assert.deepEqual((await listStored()).sort(), expected.sort());
+});
+
+// Bug 754.
+test("stores the payments before a jar's period, and ends there", async (context) => {
+  const testData = fileURLToPath(new URL("../../../verifier/testdata/jar-period", import.meta.url));
+  const database = new TestDatabase();
+  context.after(() => database.deleteDatabase());
+  await database.startServer();
+  await database.runQuery(readFileSync(new URL("../schema.sql", import.meta.url), "utf8"));
+
+  for (const member of [0, 1]) {
+    const page = readFileSync(`${testData}/member-${member}-from-0.json`);
+    const server = createServer((_, response) => response.end(page)).listen(0, "127.0.0.1");
+    context.after(() => server.close());
+    await once(server, "listening");
+    const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const consumer = spawn(
+      process.execPath,
+      [PROGRAM, `${testData}/genesis.json`, url, `${member}`],
+      {
+        env: { ...process.env, ...database.environment },
+        stdio: "ignore",
+      },
+    );
+    assert.deepEqual(await once(consumer, "exit"), [1, null]);
+  }
+
+  assert.deepEqual(
+    await database.runQuery(
+      "SELECT member, index, cursor FROM statement_lines NATURAL JOIN feed_cursors ORDER BY member",
+    ),
+    [0, 1].map((member) => ({ member, index: "0", cursor: "1" })),
+  );
 });

@@ -111,6 +111,14 @@ while (true) {
   try {
     const request = await readRequest();
     const page = verifier.verifyPage(await fetchPage(request), request);
+    const { firstJarIndex } = page;
+    if (firstJarIndex !== undefined) {
+      const events = page.events.filter((event) => event.position < firstJarIndex);
+      await storePage(request, { ...page, events, nextCursor: `${firstJarIndex}` });
+      throw new Error(
+        `index ${firstJarIndex} is of an application jar, expected the built-in ledger; every line below it is stored`,
+      );
+    }
     if (page.events.length > 0) {
       await storePage(request, page);
     }
