@@ -427,7 +427,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     } else if (behavior == Behavior.CENSORING) {
       indexes.clear();
     } else if (behavior == Behavior.TRICKLING) {
-      indexes = indexes.headSet(indexes.first(), true);
+      indexes = new TreeSet<>(indexes.headSet(indexes.first(), true));
       LockSupport.parkNanos(TRICKLE_INTERVAL_MS * 1_000_000L);
     }
     return createState(snapshot, proof).toBuilder()
