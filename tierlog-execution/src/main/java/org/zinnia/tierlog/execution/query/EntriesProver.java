@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -45,13 +46,13 @@ final class EntriesProver {
    * Returns the encoded proof of a prefix of the indexes, which ends early at a missing block too.
    * It is empty only if they are.
    */
-  Bytes provePrefix() {
+  Bytes provePrefix(LongSupplier clockNs) {
     List<EntriesProof.Subtree> subtrees = new ArrayList<>();
-    long startNs = System.nanoTime();
+    long startNs = clockNs.getAsLong();
     while (provenCount < indexes.size()
         && proofBytes < TARGET_PROOF_BYTES
         && readBytes < TARGET_READ_BYTES
-        && (subtrees.isEmpty() || System.nanoTime() - startNs < FeedProver.TARGET_READ_NS)) {
+        && (subtrees.isEmpty() || clockNs.getAsLong() - startNs < FeedProver.TARGET_READ_NS)) {
       int previousCount = provenCount;
       try {
         subtrees.add(proveNextBlock());

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.execution.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -22,7 +23,7 @@ import org.zinnia.tierlog.protocol.state.LocatedEvent;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
 /** Builds the proofs of a member's events, and of their instructions. Thread-safe. */
-public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
+public record FeedProver(EventStore store, LogStore log, BlockCache blocks, LongSupplier clockNs) {
   /** A proof gets no further batch once its events have this size. */
   private static final int TARGET_BYTES = 1 << 20;
 
@@ -91,7 +92,7 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
                 .filter(index -> index < endIndex)
                 .distinct()
                 .toList());
-    Bytes entries = prover.provePrefix();
+    Bytes entries = prover.provePrefix(clockNs);
     long omittedIndex = Math.min(endIndex, prover.getFirstOmittedIndex());
     return new Page(
         events.stream()
@@ -129,19 +130,19 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks) {
     }
   }
 
-  private static EventPage readBatches(
+  private EventPage readBatches(
       EventStore.Reader reader, FeedHead head, long firstBatch, int targetBytes) {
     long maxCount = Math.min(FeedProof.MAX_BATCHES, head.getBatchCount() - firstBatch);
     List<FeedBatch> batches = new ArrayList<>();
     try {
-      long startNs = System.nanoTime();
+      long startNs = clockNs.getAsLong();
       int byteCount = 0;
       do {
         batches.add(reader.readBatch(firstBatch + batches.size()));
         byteCount += batches.getLast().encodedEvents().getLength();
       } while (batches.size() < maxCount
           && byteCount < targetBytes
-          && System.nanoTime() - startNs < TARGET_READ_NS);
+          && clockNs.getAsLong() - startNs < TARGET_READ_NS);
     } catch (HistoryUnavailableException e) {
       if (batches.isEmpty()) {
         throw e;

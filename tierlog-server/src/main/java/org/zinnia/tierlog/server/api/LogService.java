@@ -121,7 +121,7 @@ public final class LogService implements BindableService, AutoCloseable {
             epochs,
             proofs,
             new BlockPages(log),
-            new FeedProver(executionStore.getEventStore(), log, blocks),
+            new FeedProver(executionStore.getEventStore(), log, blocks, System::nanoTime),
             freshness);
     definition =
         ServerInterceptors.intercept(
