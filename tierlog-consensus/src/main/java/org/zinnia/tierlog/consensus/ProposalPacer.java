@@ -79,7 +79,8 @@ final class ProposalPacer {
   private long computeAlignedTimeMs() {
     int intervalMs = config.proposalIntervalMs();
     RoundPhase phase = config.mayIdle() ? RoundPhase.BATCH : RoundPhase.BLOCK;
-    long earliestMs = lastProposalMs + intervalMs / 2;
+    // Work that has missed a phase by less than half an interval does not wait for the next.
+    long earliestMs = Math.max(lastProposalMs + intervalMs, clock.getNowMs()) - intervalMs / 2;
     long earliestWallClockMs = clock.getWallClockMs() + earliestMs - clock.getNowMs();
     return earliestMs + phase.computeDelayMs(earliestWallClockMs, intervalMs);
   }
