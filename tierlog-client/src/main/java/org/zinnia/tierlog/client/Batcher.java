@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.RoundPhase;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -342,17 +341,10 @@ final class Batcher {
       sealOpenDraft(stream);
       draft = new Draft(token, held.term);
       stream.openDraft = draft;
-      cluster.scheduleTask(computeLingerMs(draft), () -> sealIfDue(stream, token));
+      cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
     draft.hasRecordedToken |= held.isPrepared;
-  }
-
-  private long computeLingerMs(Draft draft) {
-    int intervalMs = getParameters().laneIntervalMs();
-    return RoundPhase.isAlignedInterval(intervalMs)
-        ? RoundPhase.BUNDLE.computeDelayMs(System.currentTimeMillis(), intervalMs)
-        : nextSealMs - draft.openedMs;
   }
 
   /**

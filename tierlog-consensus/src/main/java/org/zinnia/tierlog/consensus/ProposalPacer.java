@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.consensus;
 
-import org.zinnia.tierlog.protocol.cluster.RoundPhase;
-
 /**
  * Decides when a leader with work may propose. Each proposal has a fixed cost on every replica, so
  * the interval grows with the leader's queue delay. See docs/consensus.md.
@@ -32,10 +30,6 @@ final class ProposalPacer {
 
   /** Returns whether a proposal may leave now. If not, it asks for a poll when one may. */
   boolean isProposalDue(int uncertifiedCount) {
-    if (RoundPhase.isAlignedInterval(config.proposalIntervalMs())) {
-      // A round that outlasts the interval has saturated the machine, so the next one waits.
-      return uncertifiedCount == 0 && clock.isDue(computeAlignedTimeMs());
-    }
     int intervalMs = computeIntervalMs();
     int slowIntervalMs = Math.max(intervalMs, config.proposalIntervalMs());
     int window = computeWindow(intervalMs);
@@ -74,15 +68,6 @@ final class ProposalPacer {
     double gain = minRoundMs == Long.MAX_VALUE ? 1 : ROUND_TIME_GAIN;
     smoothedRoundMs += gain * (roundMs - smoothedRoundMs);
     minRoundMs = Math.min(minRoundMs, roundMs);
-  }
-
-  private long computeAlignedTimeMs() {
-    int intervalMs = config.proposalIntervalMs();
-    RoundPhase phase = config.mayIdle() ? RoundPhase.BATCH : RoundPhase.BLOCK;
-    // Work that has missed a phase by less than half an interval does not wait for the next.
-    long earliestMs = Math.max(lastProposalMs + intervalMs, clock.getNowMs()) - intervalMs / 2;
-    long earliestWallClockMs = clock.getWallClockMs() + earliestMs - clock.getNowMs();
-    return earliestMs + phase.computeDelayMs(earliestWallClockMs, intervalMs);
   }
 
   private int computeIntervalMs() {

@@ -41,12 +41,6 @@ public final class LabCreator {
   private static final int DEFAULT_TOTAL_ACCOUNTS = 100_000;
 
   private static final int MAX_DEFAULT_ACCOUNTS_PER_MEMBER = 1000;
-  private static final double MAX_COLD_CACHE_CORES = 0.125;
-  private static final double COLD_CACHE_EFFICIENCY = 0.6;
-
-  /** It gives intervals of 3 s, at which rounds are no longer most of a replica's work. */
-  private static final double MIN_EFFECTIVE_CORES = 0.032;
-
   private static final long OPENING_BALANCE = 1_000_000_000_000L;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -86,7 +80,9 @@ public final class LabCreator {
 
     double replicasPerHost = Math.ceilDiv(memberCount, Math.max(1, hostCount));
     double coresPerReplica =
-        requireNonNullElse(options.coresPerReplica(), computeEffectiveCores(replicasPerHost));
+        requireNonNullElse(
+            options.coresPerReplica(),
+            Runtime.getRuntime().availableProcessors() / replicasPerHost);
     Checks.checkArgument(
         coresPerReplica >= 0.001 && coresPerReplica <= 1024,
         "--cores-per-replica is %s, expected 0.001 to 1024",
@@ -115,14 +111,6 @@ public final class LabCreator {
       Checks.checkRange("--epoch-s", epochS, 1, Integer.MAX_VALUE);
     }
     parameters = epochS == null ? derived : derived.withEpochDurationMs(epochS * 1000L);
-  }
-
-  /** Many replicas on a core evict each other's caches, so a round costs each of them more. */
-  private static double computeEffectiveCores(double replicasPerHost) {
-    double share = Runtime.getRuntime().availableProcessors() / replicasPerHost;
-    return share > MAX_COLD_CACHE_CORES
-        ? share
-        : Math.min(share, Math.max(COLD_CACHE_EFFICIENCY * share, MIN_EFFECTIVE_CORES));
   }
 
   /** Creates a lab in {@code directory}, which must be empty or missing. */

@@ -13,10 +13,10 @@ import org.zinnia.tierlog.replica.ReplicaStatus;
 final class CpuPriority {
   private static final Path SESSION_NICE_FILE = Path.of("/proc/self/autogroup");
 
-  // A difference of 5 is a factor of 3 in the share. A load generator has 0.
-  private static final int TOP_LAYER_LEADER_NICE = 5;
-  private static final int LANE_LEADER_NICE = 10;
-  private static final int FOLLOWER_NICE = 15;
+  // A difference of 5 is a factor of 3 in the share.
+  private static final int TOP_LAYER_LEADER_NICE = 0;
+  private static final int LANE_LEADER_NICE = 5;
+  private static final int FOLLOWER_NICE = 10;
 
   private final int member;
   private int appliedNice;

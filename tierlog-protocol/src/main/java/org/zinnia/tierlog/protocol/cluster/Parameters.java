@@ -151,8 +151,7 @@ public record Parameters(
    */
   public Parameters scaleForMembers(int memberCount) {
     int fanOutMs = computeFanOutMs(memberCount);
-    int scaledLaneIntervalMs =
-        laneIntervalMs + (RoundPhase.isAlignedInterval(laneIntervalMs) ? 0 : fanOutMs / 10);
+    int scaledLaneIntervalMs = laneIntervalMs + fanOutMs / 10;
     int scaledBlockIntervalMs = Math.max(blockIntervalMs, fanOutMs / 4);
     // On shared cores, each burst of work delays every replica, and retries would prolong it.
     boolean isPacked = isPackedInterval(blockIntervalMs);
