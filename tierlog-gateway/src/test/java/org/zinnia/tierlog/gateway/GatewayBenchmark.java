@@ -12,8 +12,10 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -65,6 +67,7 @@ public final class GatewayBenchmark {
 
   private final String keySuffix = UUID.randomUUID().toString();
   private final Histogram latenciesUs = new ConcurrentHistogram(3);
+  private final Map<Integer, Long> maxLatencyMsBySecond = new ConcurrentSkipListMap<>();
   private final AtomicInteger retryCount = new AtomicInteger();
   private final int requestSize;
   private final int paymentsPerS;
@@ -126,6 +129,7 @@ public final class GatewayBenchmark {
         latenciesUs.getValueAtPercentile(50) / 1000,
         latenciesUs.getValueAtPercentile(99) / 1000,
         latenciesUs.getMaxValue() / 1000);
+    System.out.println("max ms in each second, with the warm-up: " + maxLatencyMsBySecond.values());
   }
 
   private void sendRequest(Target target, int firstNumber, long scheduledNs) {
@@ -144,6 +148,8 @@ public final class GatewayBenchmark {
         LockSupport.parkNanos(RETRY_DELAY_MS * 1_000_000L);
       }
     }
+    maxLatencyMsBySecond.merge(
+        firstNumber / paymentsPerS, (System.nanoTime() - scheduledNs) / 1_000_000, Math::max);
     if (firstNumber >= paymentsPerS * WARM_UP_S) {
       latenciesUs.recordValue((System.nanoTime() - scheduledNs) / 1000);
     }

@@ -23,6 +23,7 @@ public final class Admission {
 
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");
+  private final SubmissionLimiter submissions = new SubmissionLimiter();
   private volatile @Nullable GatewayService service;
   private volatile Supplier<Optional<String>> closedReason = Optional::empty;
   private final GatewayMetrics metrics = new GatewayMetrics(() -> Optional.ofNullable(service));
@@ -31,6 +32,10 @@ public final class Admission {
   public interface Request {
     /** The request calls {@code chargeBytes} for each part of its body that it buffers. */
     void run(GatewayService service, IntConsumer chargeBytes);
+  }
+
+  public SubmissionLimiter getSubmissions() {
+    return submissions;
   }
 
   public GatewayMetrics getMetrics() {

@@ -13,14 +13,17 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerStreamTracer;
 import io.grpc.Status;
 import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
 import org.zinnia.tierlog.gateway.api.Quota;
+import org.zinnia.tierlog.gateway.api.SubmissionLimiter;
 
 /**
  * Charges a request's bytes as they arrive. gRPC would buffer all of them before a method sees any.
@@ -54,36 +57,73 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
                 Objects.requireNonNull(call.getMethodDescriptor().getSchemaDescriptor()))
             .getMethodDescriptor()
             .getInputType();
+    String method = String.valueOf(call.getMethodDescriptor().getBareMethodName());
     return new SimpleForwardingServerCallListener<>(listener) {
+      // It is parsed only when the caller has ended the request.
+      private byte @Nullable [] request;
+
       @Override
       public void onMessage(Q message) {
-        if (hasTooManyFields((InputStream) message, type)) {
+        if (request != null) {
           upload.refuseCall(
-              Status.INVALID_ARGUMENT.withDescription(
-                  "the request has more than " + MAX_FIELD_COUNT + " elements"));
-        } else {
-          super.onMessage(message);
+              Status.INVALID_ARGUMENT.withDescription("the call has several requests, expected 1"));
+          return;
+        }
+        try {
+          request = ((InputStream) message).readAllBytes();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
         }
       }
 
       @Override
       public void onHalfClose() {
+        byte[] bytes = request;
+        request = null;
+        if (bytes == null) {
+          upload.refuseCall(Status.INVALID_ARGUMENT.withDescription("the call has no request"));
+          return;
+        }
+        int elementCount;
+        try {
+          elementCount = countElements(CodedInputStream.newInstance(bytes), type);
+        } catch (IOException e) {
+          upload.refuseCall(
+              Status.INVALID_ARGUMENT.withDescription(
+                  "the request is malformed: " + e.getMessage()));
+          return;
+        }
+        if (elementCount > MAX_FIELD_COUNT) {
+          upload.refuseCall(
+              Status.INVALID_ARGUMENT.withDescription(
+                  "the request has more than " + MAX_FIELD_COUNT + " elements"));
+        } else if (method.startsWith("Submit")) {
+          runSubmission(bytes, elementCount);
+        } else {
+          runMethod(bytes);
+        }
+      }
+
+      private void runSubmission(byte[] bytes, int elementCount) {
+        long startNs = System.nanoTime();
+        try (SubmissionLimiter.Permit _ = admission.getSubmissions().acquirePermit(elementCount)) {
+          runMethod(bytes);
+        } catch (ApiException e) {
+          upload.refuseCall(Status.RESOURCE_EXHAUSTED.withDescription(e.getMessage()));
+          admission
+              .getMetrics()
+              .recordRequest(method, Status.Code.RESOURCE_EXHAUSTED.name(), startNs);
+        }
+      }
+
+      @SuppressWarnings("unchecked") // The service takes streams.
+      private void runMethod(byte[] bytes) {
         if (upload.finishUpload()) {
-          super.onHalfClose();
+          listener.onMessage((Q) new ByteArrayInputStream(bytes));
+          listener.onHalfClose();
         }
       }
     };
-  }
-
-  private static boolean hasTooManyFields(InputStream message, Descriptor type) {
-    try {
-      message.mark(Admission.MAX_REQUEST_BYTES + 1);
-      int fieldCount = countElements(CodedInputStream.newInstance(message), type);
-      message.reset();
-      return fieldCount > MAX_FIELD_COUNT;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**

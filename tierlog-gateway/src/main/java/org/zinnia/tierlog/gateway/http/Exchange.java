@@ -61,8 +61,12 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     return tls == null ? null : tls.sslSession();
   }
 
-  /** Buffers the body, and charges for it as it arrives: a chunked body declares no length. */
   <T> T readJson(Class<T> type, IntConsumer chargeBytes) {
+    return ApiJson.decodeBody(readJsonBytes(chargeBytes), type);
+  }
+
+  /** Buffers the body, and charges for it as it arrives: a chunked body declares no length. */
+  byte[] readJsonBytes(IntConsumer chargeBytes) {
     InputStream input = openBody(List.of(JSON_TYPE), Admission.MAX_REQUEST_BYTES);
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     byte[] buffer = new byte[READ_STEP_BYTES];
@@ -75,7 +79,7 @@ record Exchange(Request request, Response response, InputStream requestBody) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return ApiJson.decodeBody(body.toByteArray(), type);
+    return body.toByteArray();
   }
 
   /** Requiring the media type also keeps a web page's form from posting to a loopback gateway. */

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.api.LogFeeds.PaymentFilter;
+import org.zinnia.tierlog.gateway.api.SubmissionLimiter;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.protocol.Checks;
@@ -32,6 +33,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 /** Answers one admitted request, by the operation that {@code openapi.yaml} gives for its path. */
 record HttpApi(
     GatewayService service,
+    SubmissionLimiter submissions,
     Caller caller,
     Exchange exchange,
     IntConsumer chargeBytes,

@@ -94,7 +94,14 @@ final class HttpRouter extends Handler.Abstract {
         (service, chargeBytes) ->
             route
                 .operation()
-                .accept(new HttpApi(service, caller, exchange, chargeBytes, pathValue)));
+                .accept(
+                    new HttpApi(
+                        service,
+                        admission.getSubmissions(),
+                        caller,
+                        exchange,
+                        chargeBytes,
+                        pathValue)));
   }
 
   private Caller authorizeCaller(String operation, Exchange exchange) {

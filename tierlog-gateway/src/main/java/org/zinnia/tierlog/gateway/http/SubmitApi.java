@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.http;
 import com.google.common.net.UrlEscapers;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -15,6 +16,7 @@ import org.zinnia.tierlog.gateway.api.Fields;
 import org.zinnia.tierlog.gateway.api.GatewayService;
 import org.zinnia.tierlog.gateway.api.InstructionFields;
 import org.zinnia.tierlog.gateway.api.PaymentFields;
+import org.zinnia.tierlog.gateway.api.SubmissionLimiter;
 import org.zinnia.tierlog.gateway.api.SubmitAnswer;
 import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
@@ -25,8 +27,15 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Answers one admitted request that submits payments or instructions as JSON. */
 record SubmitApi(
-    GatewayService service, Caller caller, Exchange exchange, IntConsumer chargeBytes) {
+    GatewayService service,
+    SubmissionLimiter submissions,
+    Caller caller,
+    Exchange exchange,
+    IntConsumer chargeBytes) {
   static final String WAIT = "wait";
+
+  /** No valid element of a batch is shorter. */
+  private static final int MIN_ELEMENT_BYTES = 40;
 
   record PaymentBody(
       @Nullable String from,
@@ -58,51 +67,75 @@ record SubmitApi(
   }
 
   SubmitApi(HttpApi api) {
-    this(api.service(), api.caller(), api.exchange(), api.chargeBytes());
+    this(api.service(), api.submissions(), api.caller(), api.exchange(), api.chargeBytes());
   }
 
   void submitPayment() {
     String key = exchange.getIdempotencyKey();
-    PaymentBody body = exchange.readJson(PaymentBody.class, chargeBytes);
-    Payment payment =
-        new PaymentFields(
-                key,
-                body.from(),
-                body.to(),
-                body.amount(),
-                body.currency(),
-                body.attachment(),
-                body.expiresAt())
-            .toPayment();
-    sendAnswer(
-        "payment", service.submitPayments(caller, List.of(payment), waitsForOutcomes()).getFirst());
+    List<SubmitAnswer> answers =
+        submitBody(
+            PaymentBody.class,
+            body ->
+                List.of(
+                    new PaymentFields(
+                            key,
+                            body.from(),
+                            body.to(),
+                            body.amount(),
+                            body.currency(),
+                            body.attachment(),
+                            body.expiresAt())
+                        .toPayment()),
+            this::submitPayments);
+    sendAnswer("payment", answers.getFirst());
   }
 
   void submitInstruction() {
     String key = exchange.getIdempotencyKey();
-    KeyedInstruction instruction =
-        exchange.readJson(InstructionFields.class, chargeBytes).toInstruction(key);
-    sendAnswer(
-        "instruction",
-        service.submitInstructions(caller, List.of(instruction), waitsForOutcomes()).getFirst());
+    List<SubmitAnswer> answers =
+        submitBody(
+            InstructionFields.class,
+            body -> List.of(body.toInstruction(key)),
+            this::submitInstructions);
+    sendAnswer("instruction", answers.getFirst());
   }
 
   void submitPaymentBatch() {
-    List<Payment> payments =
-        Fields.parseElements(
-            "payments",
-            exchange.readJson(PaymentBatchBody.class, chargeBytes).payments(),
-            PaymentFields::toPayment);
-    sendAnswers(service.submitPayments(caller, payments, waitsForOutcomes()));
+    sendAnswers(
+        submitBody(
+            PaymentBatchBody.class,
+            body -> Fields.parseElements("payments", body.payments(), PaymentFields::toPayment),
+            this::submitPayments));
   }
 
   void submitInstructionBatch() {
-    List<KeyedInstruction> instructions =
-        Fields.parseElements(
-            "instructions",
-            exchange.readJson(InstructionBatchBody.class, chargeBytes).instructions(),
-            InstructionFields::toInstruction);
-    sendAnswers(service.submitInstructions(caller, instructions, waitsForOutcomes()));
+    sendAnswers(
+        submitBody(
+            InstructionBatchBody.class,
+            body ->
+                Fields.parseElements(
+                    "instructions", body.instructions(), InstructionFields::toInstruction),
+            this::submitInstructions));
+  }
+
+  /** Holds no permit while it waits for the caller. */
+  private <B, R> List<SubmitAnswer> submitBody(
+      Class<B> type, Function<B, List<R>> parser, Function<List<R>, List<SubmitAnswer>> submitter) {
+    byte[] body = exchange.readJsonBytes(chargeBytes);
+    try (SubmissionLimiter.Permit permit =
+        submissions.acquirePermit(body.length / MIN_ELEMENT_BYTES + 1)) {
+      List<R> records = parser.apply(ApiJson.decodeBody(body, type));
+      permit.reduceTo(records.size());
+      return submitter.apply(records);
+    }
+  }
+
+  private List<SubmitAnswer> submitPayments(List<Payment> payments) {
+    return service.submitPayments(caller, payments, waitsForOutcomes());
+  }
+
+  private List<SubmitAnswer> submitInstructions(List<KeyedInstruction> instructions) {
+    return service.submitInstructions(caller, instructions, waitsForOutcomes());
   }
 
   private boolean waitsForOutcomes() {
