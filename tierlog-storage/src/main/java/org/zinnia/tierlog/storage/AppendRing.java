@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,11 @@ final class AppendRing {
 
   /** Allocated on first use, so that a replica with little traffic takes little memory. */
   private final @Nullable ByteBuffer[] chunks;
+
+  /**
+   * The first write to 4 MiB of new pages can take 30 ms in a VM, which no vote should wait for.
+   */
+  private @Nullable CompletableFuture<ByteBuffer> nextChunk;
 
   /** Readers share it while they copy. The appender takes it to give up the oldest chunk. */
   private final ReadWriteLock reuseLock = new ReentrantReadWriteLock();
@@ -159,7 +165,12 @@ final class AppendRing {
   private void claimChunk() {
     int slot = getSlot(endAddress);
     if (chunks[slot] == null) {
-      chunks[slot] = ByteBuffer.allocateDirect(chunkBytes + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+      chunks[slot] = nextChunk == null ? allocateChunk() : nextChunk.join();
+      nextChunk =
+          slot == 0 || slot == chunks.length - 1
+              ? null
+              : CompletableFuture.supplyAsync(
+                  this::allocateChunk, Thread.ofPlatform().name("ring-allocator").daemon()::start);
     }
     reuseLock.writeLock().lock();
     try {
@@ -167,6 +178,10 @@ final class AppendRing {
     } finally {
       reuseLock.writeLock().unlock();
     }
+  }
+
+  private ByteBuffer allocateChunk() {
+    return ByteBuffer.allocateDirect(chunkBytes + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
   }
 
   /** Writes the blocks that overlap the range from {@code address} to the end, within one chunk. */
