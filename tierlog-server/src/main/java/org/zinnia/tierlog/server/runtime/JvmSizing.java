@@ -25,6 +25,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
 
   private static final long MAX_SHARED_INITIAL_HEAP_MIB = 768;
   private static final long MAX_SHARED_YOUNG_MIB = 256;
+  private static final int DEFAULT_TENURING_THRESHOLD = 15;
 
   /**
    * With the default inlining, the optimising compiler takes a third of a core for minutes. Without
@@ -111,6 +112,9 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
     if (replicaCount > 1) {
       return List.of(
           "-XX:+UseSerialGC",
+          // A large young generation is collected seconds apart, so what survives twice is a cache.
+          "-XX:MaxTenuringThreshold="
+              + (heapMib / 8 >= MAX_SHARED_YOUNG_MIB ? 1 : DEFAULT_TENURING_THRESHOLD),
           "-Xms" + Math.clamp(heapMib / 4, MIN_INITIAL_HEAP_MIB, MAX_SHARED_INITIAL_HEAP_MIB) + "m",
           "-Xmn" + Math.min(heapMib / 8, MAX_SHARED_YOUNG_MIB) + "m");
     }
