@@ -47,6 +47,8 @@ public record Parameters(
   private static final int FREE_FAN_OUT = 50;
 
   private static final int MIN_LANE_INTERVAL_MS = 50;
+  private static final int FOUR_CORE_LINGER_MS = 25;
+  private static final int MIN_LINGER_MS = 10;
   private static final int MAX_TIME_MS = 600_000;
   private static final long MAX_RETENTION_S = 1L << 32;
   private static final long DEFAULT_EPOCH_DURATION_MS = 24 * 3_600_000L;
@@ -123,7 +125,7 @@ public record Parameters(
         blockTimeoutMs,
         ParameterLimits.computeMinResendTimeoutMs(roundTripMs, laneIntervalMs, blockIntervalMs),
         // Each bundle costs every replica a signature.
-        coresPerReplica >= 4 ? 25 : Math.max(50, laneIntervalMs / 2),
+        coresPerReplica >= 4 ? FOUR_CORE_LINGER_MS : Math.max(50, laneIntervalMs / 2),
         Math.clamp(
             TOTAL_WINDOW_BYTES / committeeCount,
             2 * Limits.MAX_BATCH_BYTES,
@@ -163,11 +165,21 @@ public record Parameters(
         Math.max(laneTimeoutMs, 4 * roundTripMs + scaledLaneIntervalMs) + 4 * queueingMs,
         blockTimeoutMs + scaledBlockIntervalMs - blockIntervalMs + 4 * queueingMs,
         resendTimeoutMs + fanOutMs + 5 * queueingMs,
-        isPacked ? bundleLingerMs : bundleLingerMs + fanOutMs / 5,
+        isPacked ? bundleLingerMs : scaleLingerMs(memberCount),
         laneWindowBytes,
         epochDurationMs,
         leaderRegion,
         retentionS);
+  }
+
+  /**
+   * Each member seals one bundle per linger, so fewer members can have a shorter one. Below four
+   * cores the further bundles cost more time than that saves. See journal/bundle-signatures.md.
+   */
+  private int scaleLingerMs(int memberCount) {
+    return bundleLingerMs == FOUR_CORE_LINGER_MS && memberCount < FREE_FAN_OUT
+        ? Math.max(MIN_LINGER_MS, bundleLingerMs * memberCount / FREE_FAN_OUT)
+        : bundleLingerMs + computeFanOutMs(memberCount) / 5;
   }
 
   public static Parameters decode(Decoder in) {
