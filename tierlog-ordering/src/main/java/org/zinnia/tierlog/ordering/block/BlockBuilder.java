@@ -12,7 +12,6 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.dissemination.lane.Lane;
-import org.zinnia.tierlog.ordering.RegionCollector;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -37,9 +36,6 @@ final class BlockBuilder {
    */
   private static final int ATTEMPTS_PER_INTERVAL = 10;
 
-  /** Each batch of pairings has a fixed cost, which equals that of two certificates. */
-  private static final int MIN_EARLY_BATCH_SIZE = 4;
-
   private final StepClock clock;
   private final Keyring keys;
   private final ClockMonitor clockMonitor;
@@ -57,7 +53,6 @@ final class BlockBuilder {
   private boolean isAnyLaneBlocked;
 
   private long nextAttemptMs = Long.MIN_VALUE;
-  private long lastBlockMs = Long.MIN_VALUE;
 
   BlockBuilder(
       StepClock clock,
@@ -104,7 +99,6 @@ final class BlockBuilder {
             ? BlockRules.createBoundaryDescendant(parent)
             : build(parent, view, isDue);
     if (block != null) {
-      lastBlockMs = clock.getNowMs();
       nextEmptyBlock.restart(epoch.getTiming().idleBlockIntervalMs());
     } else if (isAnyLaneBlocked) {
       nextAttemptMs =
@@ -132,26 +126,6 @@ final class BlockBuilder {
     return keys.selectKeys(epoch.getConfiguration())
         .voteSigner()
         .sign(epoch.getValidators().createMessage(rules.getSeedStatement()));
-  }
-
-  /**
-   * Verifies lane certificates between blocks, because the time to build a block delays both its
-   * own batches and the commit of its predecessor. A block of this poll must be flushed first.
-   */
-  void verifyWaitingCertificates() {
-    if (clock.getNowMs() == lastBlockMs || !RegionCollector.areCopiesAffordable(clock, epoch)) {
-      return;
-    }
-    Map<Integer, QuorumCertificate> waiting = new TreeMap<>();
-    for (Lane lane : lanes) {
-      QuorumCertificate certificate = lane.getCommitted();
-      if (certificate != null && !lane.getCertificates().isVerified(certificate)) {
-        waiting.put(lane.getIndex(), certificate);
-      }
-    }
-    if (waiting.size() >= MIN_EARLY_BATCH_SIZE) {
-      removeInvalidCertificates(waiting);
-    }
   }
 
   private boolean canSelectTimestamp(HeldBlock parent) {
@@ -239,7 +213,10 @@ final class BlockBuilder {
         evidence);
   }
 
-  /** Skips the lanes whose chosen certificates are invalid. */
+  /**
+   * Verifies the chosen certificates together. If that fails, it finds the invalid ones and skips
+   * their lanes.
+   */
   private List<LaneTip> selectCut(List<LaneTip> skippingCut) {
     List<LaneTip> cut = new ArrayList<>(skippingCut);
     Map<Integer, QuorumCertificate> chosen = new TreeMap<>();
@@ -250,30 +227,22 @@ final class BlockBuilder {
         chosen.put(lane, certificate);
       }
     }
-    removeInvalidCertificates(chosen);
-    chosen.forEach(
-        (lane, certificate) -> cut.set(lane, new LaneTip(certificate.getCommitted(), certificate)));
-    return cut;
-  }
-
-  /** Verifies the certificates together, and one at a time only if that fails. */
-  private void removeInvalidCertificates(Map<Integer, QuorumCertificate> certificatesByLane) {
     boolean areAllValid =
         epoch.verifyLaneCertificates(
-            certificatesByLane.entrySet().stream()
+            chosen.entrySet().stream()
                 .filter(
                     entry ->
                         !lanes.get(entry.getKey()).getCertificates().isVerified(entry.getValue()))
                 .map(Map.Entry::getValue)
                 .toList());
-    if (areAllValid) {
-      certificatesByLane.forEach(
-          (lane, certificate) -> lanes.get(lane).getCertificates().addVerified(certificate));
-    } else {
-      certificatesByLane
-          .entrySet()
-          .removeIf(entry -> !lanes.get(entry.getKey()).verifyCertificate(entry.getValue()));
-    }
+    chosen.forEach(
+        (lane, certificate) -> {
+          if (areAllValid || lanes.get(lane).verifyCertificate(certificate)) {
+            lanes.get(lane).getCertificates().addVerified(certificate);
+            cut.set(lane, new LaneTip(certificate.getCommitted(), certificate));
+          }
+        });
+    return cut;
   }
 
   private @Nullable QuorumCertificate selectCertificate(int index, LaneTip skipped) {

@@ -48,9 +48,6 @@ final class BlockRules {
   private final Epoch epoch;
   private final List<Lane> lanes;
 
-  /** The lane certificates of the last successful {@link #verifyWithJustify}. */
-  private List<QuorumCertificate> batchedCertificates = List.of();
-
   /**
    * What the proposer of a boundary block signs. BLS signatures are unique, so it cannot choose the
    * next seed.
@@ -236,6 +233,7 @@ final class BlockRules {
   }
 
   private @Nullable String findCertificateFault(List<LaneTip> skippingCut, List<LaneTip> cut) {
+    List<QuorumCertificate> unverified = new ArrayList<>();
     for (int index = 0; index < cut.size(); index++) {
       Lane lane = lanes.get(index);
       LaneTip tip = cut.get(index);
@@ -252,37 +250,11 @@ final class BlockRules {
       if (!isConsistent) {
         return "the tip of lane " + index + " is neither repeated nor a later committed batch";
       }
-    }
-    List<QuorumCertificate> unverified = listUnverifiedCertificates(cut);
-    return epoch.verifyLaneCertificates(unverified) ? null : "a lane certificate is invalid";
-  }
-
-  /**
-   * Verifies a block's unverified lane certificates together with its {@code justify}, which then
-   * costs 40% of a check of its own. Returns false if there are none, or if any is invalid.
-   */
-  boolean verifyWithJustify(Proposal proposal) {
-    List<LaneTip> cut = proposal.getBlock().cut();
-    List<QuorumCertificate> unverified =
-        cut.size() == lanes.size() ? listUnverifiedCertificates(cut) : List.of();
-    if (unverified.isEmpty() || !epoch.verifyBlockCertificates(proposal.getJustify(), unverified)) {
-      return false;
-    }
-    batchedCertificates = unverified;
-    return true;
-  }
-
-  private List<QuorumCertificate> listUnverifiedCertificates(List<LaneTip> cut) {
-    List<QuorumCertificate> unverified = new ArrayList<>();
-    for (int lane = 0; lane < cut.size(); lane++) {
-      QuorumCertificate certificate = cut.get(lane).certificate();
-      if (certificate != null
-          && !batchedCertificates.contains(certificate)
-          && !lanes.get(lane).getCertificates().isVerified(certificate)) {
+      if (certificate != null && !lane.getCertificates().isVerified(certificate)) {
         unverified.add(certificate);
       }
     }
-    return unverified;
+    return epoch.verifyLaneCertificates(unverified) ? null : "a lane certificate is invalid";
   }
 
   /**

@@ -53,7 +53,6 @@ public final class TopLayer extends TierHost {
   private final List<Lane> lanes;
 
   private final ExecutedStates executedStates;
-  private final BlockRules rules;
   private final BlockChain chain;
   private final BlockInbox inbox;
   private final BlockProcessor processor;
@@ -94,7 +93,7 @@ public final class TopLayer extends TierHost {
     this.epoch = start.epoch();
     this.executedStates = executedStates;
     Parameters parameters = epoch.getParameters();
-    this.rules = new BlockRules(epoch, lanes);
+    BlockRules rules = new BlockRules(epoch, lanes);
     this.chain = new BlockChain(start, counters, lanes);
     this.inbox = new BlockInbox(chain);
     this.processor =
@@ -303,19 +302,9 @@ public final class TopLayer extends TierHost {
   /** Returns whether the proposal is new. */
   private boolean acceptProposal(int author, int hub, EngineMessage.Propose propose) {
 
-    Proposal proposal = propose.proposal();
-    // A hub forwards the block before it verifies the lanes. A lagging replica never verifies them.
-    if (hub != services.outbox().getSelf()
-        && proposal.getView().equals(engine.getView())
-        && engine.isNew(author, propose)
-        && chain.holds(proposal.getParent())
-        && !proposal.getJustify().equals(engine.getHighestCertificate())
-        && rules.verifyWithJustify(proposal)) {
-      engine.onVerifiedCertificate(proposal.getJustify());
-    }
     boolean isNew = engine.acceptProposal(author, propose);
     if (isNew) {
-      inbox.addProposed(proposal);
+      inbox.addProposed(propose.proposal());
 
       getLink().onProposal(hub);
     }
@@ -388,9 +377,6 @@ public final class TopLayer extends TierHost {
     }
     isWorkOverdue = pollMonitor();
     engine.poll();
-    if (getLink().isLeader() && !isCatchingUp()) {
-      builder.verifyWaitingCertificates();
-    }
     if (!isCatchingUp()) {
       reporter.poll(getLink());
       probe.poll(getLink());

@@ -211,22 +211,8 @@ class BlockRulesTest {
     for (AggregateSignature invalid : List.of(partial, padded)) {
       cut =
           List.of(new LaneTip(tip.batch(), new QuorumCertificate(statement, invalid)), skippedTip);
-      assertThat(verifyWithJustify(createJustify(epoch.getValidators()))).isFalse();
       assertThat(findFault()).contains("lane certificate is invalid");
     }
-  }
-
-  @Test
-  void aBatchOfValidLaneCertificatesPassesOnlyWithAValidJustify() {
-    QuorumCertificate valid = createJustify(epoch.getValidators());
-    QuorumCertificate ofLane = createJustify(epoch.getCommittees().getFirst());
-    AggregateSignature forged =
-        new AggregateSignature(valid.signature().signers(), ofLane.signature().signature());
-
-    assertThat(verifyWithJustify(ofLane)).isFalse();
-    assertThat(verifyWithJustify(new QuorumCertificate(valid.statement(), forged))).isFalse();
-    assertThat(verifyWithJustify(valid)).isTrue();
-    assertThat(findFault()).isNull();
   }
 
   @Test
@@ -358,18 +344,6 @@ class BlockRulesTest {
             parent, View.FIRST, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, record),
         seedSignature,
         evidence);
-  }
-
-  private QuorumCertificate createJustify(ValidatorSet validators) {
-    VoteStatement statement =
-        new VoteStatement(validators.getEngine(), View.FIRST, parent.ref(), null);
-    return new QuorumCertificate(
-        statement, cluster.signAll(validators, statement, validators.getMembers()));
-  }
-
-  private boolean verifyWithJustify(QuorumCertificate justify) {
-    return rules.verifyWithJustify(
-        new Proposal(view, parent.ref(), justify, List.of(), createBlock(parent.log())));
   }
 
   private String findFault() {

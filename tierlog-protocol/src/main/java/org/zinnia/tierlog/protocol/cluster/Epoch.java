@@ -240,26 +240,9 @@ public final class Epoch {
 
   /** Verifies certificates of any of this epoch's lanes in one batched pairing check. */
   public boolean verifyLaneCertificates(Collection<QuorumCertificate> certificates) {
-    return verifyClaims(List.of(), certificates);
-  }
-
-  /**
-   * Like {@link #verifyLaneCertificates}, with a signed certificate of tier 2 in the same batch.
-   */
-  public boolean verifyBlockCertificates(
-      QuorumCertificate justify, Collection<QuorumCertificate> laneCertificates) {
-    ValidatorSet topLayer = getValidators();
-    return topLayer.claimsQuorum(justify)
-        && verifyClaims(
-            List.of(topLayer.createClaim(justify.statement(), justify.signature())),
-            laneCertificates);
-  }
-
-  private boolean verifyClaims(
-      List<BlsScheme.Claim> otherClaims, Collection<QuorumCertificate> laneCertificates) {
     List<ValidatorSet> committees = getCommittees();
-    List<BlsScheme.Claim> claims = new ArrayList<>(otherClaims);
-    for (QuorumCertificate certificate : laneCertificates) {
+    List<BlsScheme.Claim> claims = new ArrayList<>();
+    for (QuorumCertificate certificate : certificates) {
       int lane = certificate.statement().engine().lane();
       if (lane < 0 || lane >= getLaneCount() || !committees.get(lane).claimsQuorum(certificate)) {
         return false;
