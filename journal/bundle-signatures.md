@@ -37,4 +37,4 @@ linger as long as one of 50 members, so we tried a linger in proportion to the m
 | 20,000/s on 8 cores | 592, 448, 461 | 545, 501, 545 |
 
 The host was busy during the first pair. With one core for each replica, the further bundles cost more than the shorter wait gains.
-So it was reverted. Three pairs with four cores for each replica were void, because the host withheld about half of the CPU time. That case is still open.
+So it was reverted. Three pairs with four cores for each replica were void, because the host withheld about half of the CPU time. A later run of that case [gained 13 ms](latency-tail.md), so it now has the shorter linger.

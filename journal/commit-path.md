@@ -65,4 +65,4 @@ Twice the blocks cost twice the pairings. `bench ingest --cores 2 --rate 120000 
 shared summaries and a cheaper ledger, in one run each on a busy machine. The protocol thread rose from 0.21 to 0.30 core. In the simulator the mean load rose from 33% to 37%.
 
 On eight real replicas at 20,000/s, with three labs side by side on a contended host, p99 was 565, 553 and 558 ms, against 608, 715 and 573 for `2df30fc`. A noisier pair gave
-752, 752 and 836 against 771, 923 and 707, and a third was void. CPU rose from 0.63 to 0.79 core. That misses both targets, and is not traced.
+752, 752 and 836 against 771, 923 and 707, and a third was void. CPU rose from 0.63 to 0.79 core. That misses both targets. [A later entry](latency-tail.md) traces it on a quiet machine.
