@@ -37,12 +37,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=700",
           "-XX:PerMethodTrapLimit=0",
-          "-XX:PerBytecodeTrapLimit=0",
-          // A method with a cached profile is optimised at its first notification. By default that
-          // is after 2,048 calls, which do not repay the compilation. See journal/fast-start.md.
-          "-XX:Tier2InvokeNotifyFreqLog=16",
-          "-XX:Tier2BackedgeNotifyFreqLog=19",
-          "-XX:Tier0InvokeNotifyFreqLog=9");
+          "-XX:PerBytecodeTrapLimit=0");
 
   /**
    * Where replicas share cores, the optimising compiler would starve them, and is off. C1 has no
