@@ -19,7 +19,7 @@
 | Before | 329 s | 687 | 17,674 | 10,106 |
 | After | 304 s | 0 | 5,889 | 5,320 |
 
-**Open.** 1,000 have not been started with the fix. The latency of 300 processes on 32 cores is unchanged; [packed-machine.md](packed-machine.md) has those attempts.
+**Open.** 1,000 have been started once with the fix, in 241 s. 300 cold processes on 32 cores still collapse under a step to 1,000/s; [packed-machine.md](packed-machine.md) has those attempts.
 
 **Tests.** `StartupClockTest`, `StatusTableTest` and `ResourceCheckTest` check the three parts alone. `PackedLabTest` is an expected failure for the latency. It needs a whole machine, so CI skips it.
 

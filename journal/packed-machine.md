@@ -196,3 +196,32 @@ leader's roster through the relay tree only, and fetching only from connected pe
 - **Heaps of 160 MiB** (not kept) avoided the exit, but not the feedback. After 367 s there were four blocks, at least three
   rounds of view changes, 378,000 connections and 4 GB of available memory. An untested guess: the clocks speed up on commits,
   which begin at a quorum, while a third of the JVMs have yet to start. They should perhaps stay slow until all listen.
+
+## After the redesign of the commit path
+
+All figures are single runs on 32 cores.
+
+**1,000 processes started,** in 241 s and 93 GiB, with 26,700 threads and no view change. Creating them took 124 s. The [prepared jars](fast-start.md) save
+about 12 MiB in each. The aim of 64 GiB is out of reach for separate JVMs: an idle one has 30 MiB of heap, 25 MiB of written pages of the
+ahead-of-time cache, 15 MiB from `malloc` and 8 MiB of code. A cache without linked classes saves only 4 MiB, and slows the start.
+
+**300 cold processes collapse** under a step to 1,000/s, and so does `2df30fc`. Seconds 20 to 50 were measured, and receipts awaited for 15 s more.
+In all but the first run the host took up to 30% of the CPU, so the rows cannot be ranked.
+
+| Build | Saved, of 29,873 | Mean `lane_commit` | Also |
+|---|---|---|---|
+| Independent timers, intervals of 0.9 s | 21,127 | 3.8 s | |
+| `2df30fc` | 5,015 | 5.8 s | |
+| Aligned rounds of 1.5 s | 2,063 | 11.4 s | Syncs stalled for 8 s, and lanes changed leaders |
+| Aligned rounds of 2 s | 5,777 | 10.8 s | The same |
+
+Each run opened about 30,000 connections under load. Our reading is that the first load costs each replica about a second of linking and compilation, which is ten
+seconds of the machine and outlasts the timeouts. Fetches, hedges and probes then add handshakes. The ramp with which the earlier figures were measured was not run again.
+
+| Attempt, on 36 to 38 replicas and four cores | Result | Kept |
+|---|---|---|
+| Lanes and tier 2 propose at fixed phases of the wall clock | p99 3.1 s instead of 3.9 and 4.5 s, at intervals of 1.35 s. But 40 replicas at 0.9 s had 3.5 s without it | No |
+| Also the clients, with longer intervals and lower priorities (`f07720a5`, `92bbd18c`) | p99 3.9 to 4.7 s, since whatever misses a phase waits a whole interval; and the collapses above | No; `e6cab13a` reverts it |
+| Compiling the trained methods at the start | C1 still took 20 ms/s under load | No |
+| Default compile thresholds, instead of a tenth | 74 instead of 84 ms/s in seconds 17 to 25, and 11 MiB less. [The opposite result](jvm-options.md) was from later seconds and shorter intervals | Yes |
+| A status in each third of an interval, instead of every 50 ms | It had been 2.5% of the profile | Yes |
