@@ -58,9 +58,14 @@ class ClientGuideTest {
     checkGuide(guide);
   }
 
+  @Test
+  void aSettlementDayConservesEachCurrencyThroughFaults() throws Exception {
+    checkGuide(readGuide("settlement-day.md"));
+  }
+
   private static String readGuide(String name) throws Exception {
     String guide = Files.readString(Tarball.getHome().resolve("docs").resolve(name));
-    for (int port = 7480; port <= 7483; port++) {
+    for (int port = 7480; port <= 7485; port++) {
       guide = guide.replace(":" + port, ":" + findFreePort());
     }
     return guide;
