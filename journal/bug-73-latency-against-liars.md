@@ -38,3 +38,16 @@ its offered rate, and needs under 7 s (`SubmitFailoverTest.eachCensoringReplicaC
 
 **Tests,** all expected failures: `TimeBoundTest.instructionsAreSavedWithinTwoSecondsWhileLeadersAreThrottled` and `instructionsAreSavedWithinTwoSecondsAgainstTwins`, and
 for censoring entry replicas `SubmitFailoverTest.threeCensoringReplicasCostLessThanFiveSeconds`.
+
+## What remains at `e5797f3b`
+
+[Lying hubs](lying-hubs.md) and [throttled lane leaders](throttled-lane-leaders.md) were two further causes. [Three lies](../docs/fault-results.md#the-worst-honest-member) still cost an honest member
+over 3 s. In simulations of 120 members, on that build and those just before it, the time goes to routing and to tier 2:
+
+| Lie | Cause |
+|---|---|
+| `twin:even` | Tier 2 stalls for over a second, during which nothing is hedged. Two twin leaders keep their lanes, and ignore half of the members. A hedge from one often goes to the other, and each costs a second |
+| `twin:packed` | Not traced |
+| `censor:packed` | Two censoring leaders of tier 2 in a row, each for an order deadline |
+| `censor:even` | One such leader, and then the lanes' inclusion deadline: their leaders are replaced after 3 s |
+| `delay_proposals:even` | Tier 2's leader commits in bursts and stays, which makes the median 1.5 s. One lane's leader change adds the rest |

@@ -14,3 +14,6 @@ Figures are **simulated**: `simulate load --members 120 --committees 6 --warm-up
 
 Only the leader can tell its own link from faulty hubs, because the first vote of any validator is enough for it. An overload delays that vote too, but keeps the rate.
 Lanes now change leaders after 0.45 s. What remains above 1.5 s belongs mostly to members whose own replica is throttled, and whose clients leave it after about 1.1 s.
+
+**Real processes have not confirmed the gain.** One shortened run of `bench stress fault/leaders-throttled` (28 replicas on 32 cores) had a worst second of 2,118 ms, where earlier builds had 1.7 to 2.1 s.
+It was not traced. Its generator lagged by 128 ms, and its normal p99 was 819 ms instead of the usual 500 to 600. Tier 2 has no hubs at that size, so its throttled leader does not resign.
