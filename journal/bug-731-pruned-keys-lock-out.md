@@ -17,6 +17,8 @@ Two sorts of key cannot be in the gap: those dated after it, and those with a ra
 counts. The price is that dated keys are refused while a quorum of replicas is over five minutes slow. `KeyCutoffTest.refusesAKeyFromTheFutureUnlessItIsPaid` pinned the old rule and now pins this one.
 The test of a changed checkpoint pinned "does not become the writer", and now asserts 410 for the retry, and then its first answer once a complete gateway has started.
 
+Releases before 0.4.0 checked no date at all. That was first only documented, but a retry could pay twice, so a cluster founded before protocol version 4 trusts only the prefix.
+
 **Bug 732.** One pruned key failed a whole `/v1/payment-states` request. It is now listed in `outcome_unknown_keys`.
 
 **Tests.** `KeyGapTest`, `RetentionCommandsTest.aMemberThatHasLostPrunedKeysPaysAgainAndPaysNoRetryTwice` and `.aWipedGatewayRecoversFromItsCheckpoint`.

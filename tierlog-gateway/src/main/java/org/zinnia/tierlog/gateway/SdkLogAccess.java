@@ -150,6 +150,11 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   @Override
+  public int getFirstProtocolVersion() {
+    return context.getGenesis().protocolVersion();
+  }
+
+  @Override
   public LogEntry verifyReceipt(Bytes receipt) {
     return fileVerifier.verifyReceipt(ReceiptFile.parseJson(receipt.toArray())).getEntry();
   }

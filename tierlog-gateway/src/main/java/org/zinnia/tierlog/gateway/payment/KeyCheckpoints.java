@@ -42,6 +42,9 @@ public final class KeyCheckpoints {
     /** Returns the log's retention period, or empty if it keeps everything. */
     Optional<Duration> findLogRetention();
 
+    /** Returns the protocol version of the genesis. */
+    int getFirstProtocolVersion();
+
     /** Returns the proven horizon if {@code id} is below it, and otherwise empty. */
     CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id);
 
@@ -155,7 +158,9 @@ public final class KeyCheckpoints {
   Optional<KeyGap> findGap(InstructionId missingId) {
     return log.findHorizonAbove(missingId)
         .join()
-        .map(horizon -> KeyGap.fromHorizon(missingId.stream(), horizon));
+        .map(
+            horizon ->
+                KeyGap.fromHorizon(missingId.stream(), horizon, log.getFirstProtocolVersion()));
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.PrunedHistoryException;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -37,11 +38,19 @@ public record KeyGap(
     prefixesByIndex = prefixesByIndex.tailMap(endIndex);
   }
 
-  /** Returns the gap of the pruned records of {@code stream}. */
-  static KeyGap fromHorizon(int stream, PrunedHistoryException horizon) {
+  /**
+   * Returns the gap of the pruned records of {@code stream}, in a log that started with {@code
+   * firstProtocolVersion}.
+   */
+  static KeyGap fromHorizon(int stream, PrunedHistoryException horizon, int firstProtocolVersion) {
+    // Gateways of earlier versions accepted a key of any date.
+    long endTimeMs =
+        firstProtocolVersion < ProtocolVersion.BUNDLE_REVOCATION
+            ? DatedKeys.MAX_TIME_MS
+            : horizon.getHorizonTimeMs();
     return new KeyGap(
         horizon.getFirstIndex(),
-        horizon.getHorizonTimeMs(),
+        endTimeMs,
         Map.of((long) stream, horizon.getFirstSequence()),
         ImmutableSortedMap.of());
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.ImmutableSortedMap;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 
 class KeyGapTest {
@@ -23,6 +24,15 @@ class KeyGapTest {
     assertThat(GAP.mayHoldKey(laterKey, true)).isTrue();
     assertThat(GAP.mayHoldKey(laterKey, false)).isFalse();
     assertThat(GAP.mayHoldKey(PREFIX + "1", true)).isFalse();
+  }
+
+  @Test
+  void mayHoldAKeyOfAnyDateIfTheLogStartedBeforeVersionFour() {
+    PrunedHistoryException horizon = new PrunedHistoryException("index 0", 100);
+    String key = Payments.createDatedKey(DatedKeys.MAX_TIME_MS, 1);
+
+    assertThat(KeyGap.fromHorizon(256, horizon, 3).mayHoldKey(key, false)).isTrue();
+    assertThat(KeyGap.fromHorizon(256, horizon, 4).mayHoldKey(key, false)).isFalse();
   }
 
   @Test
