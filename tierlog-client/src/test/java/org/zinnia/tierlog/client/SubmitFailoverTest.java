@@ -185,6 +185,19 @@ class SubmitFailoverTest {
     assertThat(listSentRequestIds()).doesNotHaveDuplicates();
   }
 
+  /** Bug 770. One member's flood is enough to make every candidate report an overload. */
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "OVERLOADED"})
+  void replicaCannotCensorOneStreamByServingAnother(LogState state) {
+    transport.logState = state;
+    transport.resultDelayMs =
+        callIndex ->
+            callIndex == 0 && transport.sentBundles.getLast().requestId() == 0 ? NEVER_MS : 500;
+    submitBundle(1);
+
+    assertThat(offerLoad(60_000, 100)).isLessThan(2 * TIMEOUT_MS + 2000);
+  }
+
   @Test
   void replicaThatLagsIsLeftDuringOverload() {
     transport.logState = LogState.OVERLOADED;
