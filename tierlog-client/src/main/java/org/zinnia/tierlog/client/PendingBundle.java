@@ -218,6 +218,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     if (!unresolved.isEmpty()) {
       unresolved.clear(0, count);
       if (unresolved.isEmpty()) {
+        markDequeued();
         // As after a conflict, the owner must find out anew where the stream continues.
         owner.onResolved(/* hasConflict= */ true);
       }
