@@ -1,13 +1,14 @@
-# Bug 770: an entry replica could censor one stream for as long as the log was overloaded
+# Bug 770: an entry replica can censor one stream for as long as the log is overloaded
 
-**Found by** an independent model tester, by reading. Fixed before any release had it.
+Open. **Found by** an independent model tester, by reading.
 
-**Cause.** While candidates reported an overload, the client hedged only after two timeouts without any result. A lying entry replica could therefore withhold one bundle
-and serve the client's other streams. The censored bundle was still waiting at the end of a 60 s test.
+**Cause.** While candidates report an overload, the client hedges only after two timeouts without any result. A lying entry replica can therefore withhold one bundle
+and serve the client's other streams. That bundle is still waiting at the end of a test of 60 s.
 
-**Fix.** The client also hedges, within the usual budget, once it has the result of a bundle that it sent two timeouts after the oldest one became the oldest.
-A backlog alone does not meet that condition, since each stream's first bundle is sent first.
+**Test.** `SubmitFailoverTest.replicaCannotCensorOneStreamDuringOverload` is expected to fail.
 
-**Test.** `SubmitFailoverTest.replicaCannotCensorOneStreamByServingAnother` failed without the fix.
+**A fix that passed that test** is the commit "Hedge an overtaken bundle during an overload". The client also hedges, within the usual budget, once it has the result of a bundle that it sent two timeouts
+after the oldest one became the oldest. A liar that saves the oldest bundle every two timeouts would still [keep its client](client-credits.md#telling-a-liar-from-an-overload).
 
-**Limit.** In an overload, a liar that saves the oldest bundle every two timeouts still [keeps its client](client-credits.md#telling-a-liar-from-an-overload).
+**Why it is reverted.** The guess that an honest backlog never meets that condition was wrong. It held for 30 probes in `SlowLinkTest`, which passed, and for 9 in `FlowControlTest`.
+Two cases of the latter failed, and they were not run without the change. Compare both tests with and without it before restoring it.

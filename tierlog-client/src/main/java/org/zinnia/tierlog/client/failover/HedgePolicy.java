@@ -31,15 +31,14 @@ final class HedgePolicy {
    *
    * @param oldestMs the age of the oldest one
    * @param idleMs the part of that since the last result
-   * @param overtakenMs for how long it had been the oldest when a bundle was sent that is resolved
    */
-  record Delay(long oldestMs, long idleMs, long overtakenMs) {
-    static final Delay NONE = new Delay(0, 0, 0);
+  record Delay(long oldestMs, long idleMs) {
+    static final Delay NONE = new Delay(0, 0);
 
     /** Deducts the time that the size of the oldest bundle explains. */
     Delay deductTransferTime(int byteCount) {
       int transferMs = byteCount / MIN_BYTES_PER_MS;
-      return new Delay(oldestMs - transferMs, idleMs - transferMs, overtakenMs - transferMs);
+      return new Delay(oldestMs - transferMs, idleMs - transferMs);
     }
   }
 
@@ -79,10 +78,9 @@ final class HedgePolicy {
     boolean isBusy =
         candidate.logState() == SubmitTransport.LogState.OVERLOADED
             || candidate.isRecentlyDeposed();
-    long unservedMs = Math.max(delay.idleMs(), delay.overtakenMs());
     return current.isSlowerThan(candidate)
         || (candidate.logState() != SubmitTransport.LogState.STALLED
-            && (!isBusy || unservedMs >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
+            && (!isBusy || delay.idleMs() >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
   }
 
   void onTimeElapsed(long elapsedMs) {
