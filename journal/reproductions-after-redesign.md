@@ -1,0 +1,62 @@
+# The reproductions and the recorded check after the redesign
+
+A model that wrote none of the product ran the earlier testers' scripts on real processes of `a0fda07a`, after flow control, failover and the commit path had been redesigned.
+The scripts are not in the repository. Up to nine ran at once on 12 shared cores, with a load average of 60 to 160, so these runs say nothing about time bounds. The later ones used only the JVM's first compiler.
+
+Of 121 scripts, 99 held, 6 are replaced by tests, and 16 have no verdict.
+
+## Scripts that held after an adaptation
+
+No second tester has checked these adaptations.
+
+| Script | Adaptation |
+|---|---|
+| `term_notice_stops_all_replicas`, `plan_revives_losing_bundle`, `sparse_state_leader_blocks_reads` | The liar's classes have moved. The first two liars also lose their own new checks, so that they still send the lie |
+| `full_disk_deletes_key_table`, `gateway_certificate_expires_silently`, `vanished_readers_keep_feeds` | A gateway with TLS needs `--roles` |
+| `gateway_grpc_answers_too_large` | It calls the streaming methods, and requires all 100,000 and 200,000 rows |
+| `gateway_double_payment` | A payment no longer extends RocksDB's manifest, so the script parses it to find the last record |
+| `iso_encrypted_for_stale_keys` | It also rotates the decryption key, which is now separate from the client key |
+| `gateway_standby_stale_term`, `gateway_settled_key_reported_unknown` | Log lines say generation instead of term. The second script's first adapted run ended without a verdict, because no payment of its batch had settled. Probably all had expired, after at most 20 s |
+| `connect_needs_last_run_block` | It searches for version 4's bundle header. **It missed its limit of 80 s in one run**, and the gateway started in 56 s in the other. A table whose last record is lost is checked twice, and each check waits about 20 s for reads that time out |
+
+## Scripts that tests replace
+
+| Script | Why it no longer applies | Test |
+|---|---|---|
+| `gateway_host_clock_extends_key`, `lowered_retention_hides_payment` | They reuse an undated key, which is now [permanent](permanent-keys.md) | `KeyCutoffTest.paysNoRetryTwice`, `.answersADatedKeyForItsRetentionAndThenForgetsAndRefusesIt`, `.keepsTheCutoffWithAnyRetentionAndAnyEarlierTable` |
+| `gateway_new_table_needs_expired_block` | The claim record that it damages is gone. Keys no longer expire either, so a new table waits for a lost record of any age. That is safer and less available than what the script asked for | `KeyIndexTest.needsACopyOfATableIfBlocksFromBeforeTheRetentionAreLost`, `.signsNothingUntilALostPaymentIsRestored` |
+| `iso_key_id_collision_hides_message` | It gives a gateway a client key without the decryption key | `AttachmentCipherTest.decryptsWithEitherOfTwoKeysThatShareAnId` |
+| `adopt_after_restore_mixed_archive` | Adoption is deleted | `ArchiveImportTest.stopsAtAGapAndLeavesTheRestToThePeers`, `.stopsAtEachForgeryAndContinuesFromAnHonestArchive` |
+| `large_block_outcomes_unreadable` | Its block reached only 7,864,321 of the 8,388,609 instructions that it needs | `ReadTest.readsOutcomesThatExceedOneMessage`, which uses a fake replica |
+
+## Scripts without a verdict
+
+Most of these write gigabytes. Running them side by side was a mistake: they filled the 8 GB of scratch space, and had to be stopped.
+
+| State | Scripts |
+|---|---|
+| Stopped | `archive_unmounted_before_first_deletion`, `backfill_of_large_state_exhausts_heap`, `hung_archive_reported_ready`, `killed_backfill_lacks_certificates`, `lost_archive`, `restored_block_leaves_outcomes_missing`, `restored_range_lacks_certificates`, `restored_segment_overlaps_spans` |
+| Not run | `scrub_misses_lost_block`, `second_restore_reads_replaced_segment`, `snapshot_never_arrives_over_slow_link`, `s3_copy_timeout_stops_archiving`, `s3_stalled_upload_hangs_archiver`, `released_large_batch_rejected`, `tarball_overwrites_previous_release`, `outage_recovery_time` |
+
+## The recorded check
+
+The [testers' checker](promise-check.md) found no violation in two runs of 8 replicas and 2 gateways at 800 instructions/s. `./tierlog demo` passed on the second build.
+
+| Build | Lies | Faults and lies drawn | Log entries | All requests answered after the faults, by round |
+|---|---|---|---|---|
+| `a0fda07a` | One liar: delayed proposals, invalid certificates, a twin, demands for a leader change, withheld data | 54 | 164,190 | 5.0, 3.6, 4.5 and 5.9 s |
+| `e6cab13a` with the [reverted fix of bug 770](bug-770-censored-stream-in-overload.md) | Two liars: floods, false replies | 39, with a recovery plan | 165,374 | 2.0, 1.7 and 1.8 s |
+
+Neither run drew equivocation or censorship.
+
+## A new disk under a jar
+
+The jar kept its settings in a static and an instance field, as in [bug 660](bug-660-shared-application-factory.md). At 500 instructions/s, its settings changed three times and it was upgraded once.
+Two disks were wiped, and one of those replicas was killed during its backfill. A learner then joined, and was promoted while another member was down.
+The tables and the number of events matched all 70,140 receipts, and the three new disks passed their audits.
+
+## Found by reading
+
+- Bugs [770](bug-770-censored-stream-in-overload.md) and [771](bug-771-pruned-bundle-stays-queued.md). Nothing was found in revocation or in learners.
+- The egress scheduler counts turns and not bytes. By calculation, a follower on a link of 20 Mbit/s gets 50 KB for each answer of 2 to 8 MiB to another member.
+- With saturated CPUs, the replicas estimated loopback's capacity at 2 to 12 MB/s, in one sample during the first recorded run.
