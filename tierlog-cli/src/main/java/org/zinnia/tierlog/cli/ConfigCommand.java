@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import picocli.CommandLine.Command;
@@ -39,9 +40,9 @@ final class ConfigCommand {
       output.printResult(
           result,
           () ->
-              "valid: member %d of cluster %s%s"
+              "valid: %s of cluster %s%s"
                   .formatted(
-                      result.member(),
+                      NodeIds.formatSite(result.member()),
                       result.clusterId(),
                       areKeysInGenesis
                           ? ""

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
@@ -53,7 +54,7 @@ record ProposalSummary(
     }
     proposal.verify(epoch);
     MemberChecks.checkChanges(
-        listCurrentMembers(current), listCurrentMembers(current.applyProposal(proposal)));
+        listSitesByMember(current), listSitesByMember(current.applyProposal(proposal)));
     ApplicationSpec application = proposal.application();
     // A proposer's jar never runs in a process that can read a signer's key.
     if (application != null && application.jarSha256() == null) {
@@ -154,11 +155,16 @@ record ProposalSummary(
   }
 
   /** Lists both sites of each member, since either may vote. */
-  private static List<Member> listCurrentMembers(Configuration configuration) {
-    return configuration.listNodes().stream()
-        .filter(id -> !NodeIds.isObserver(id) || NodeIds.isStandby(id))
-        .map(configuration::findSite)
-        .toList();
+  private static List<List<Member>> listSitesByMember(Configuration configuration) {
+    return List.copyOf(
+        configuration.listNodes().stream()
+            .filter(id -> !NodeIds.isObserver(id) || NodeIds.isStandby(id))
+            .collect(
+                Collectors.groupingBy(
+                    NodeIds::getOwner,
+                    TreeMap::new,
+                    Collectors.mapping(configuration::findSite, Collectors.toList())))
+            .values());
   }
 
   String formatText() {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 
 import java.io.IOException;
@@ -21,14 +22,20 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Passphrase;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.FileDisk;
@@ -302,6 +309,47 @@ class FoundingCommandsTest {
         .contains("not in the genesis");
     runCommand("config validate --config %s", writeConfig(1, "a"))
         .assertInvalidInput("does not match");
+  }
+
+  /** Bug 790. */
+  @Test
+  void aSecondarySiteMayHaveTheNameOfOnlyItsOwnMember() throws IOException {
+    runGenesis("genesis.json", "x", NAMES).assertSuccess();
+    runKeygen("e", "--observer --name b --peer-address e.test:1 --client-address e.test:2")
+        .assertSuccess();
+
+    assertThat(formatSecondarySiteProposal(1, "e")).contains("add secondary site of member 1");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> formatSecondarySiteProposal(2, "e"))
+        .withMessageContaining("have the same name b");
+  }
+
+  /** Bug 791. */
+  @ParameterizedTest
+  @CsvSource({"1001, secondary site of member 1", "2001, observer 2001"})
+  void validateNamesAnObserverOrASecondarySite(int siteId, String expectedName) throws IOException {
+    runGenesis("genesis.json", "x", NAMES).assertSuccess();
+    runKeygen("e", "--observer --name e --peer-address e.test:1 --client-address e.test:2")
+        .assertSuccess();
+
+    assertThat(
+            runCommand("config validate --config %s", writeConfig(siteId, "e"))
+                .assertSuccess()
+                .out())
+        .startsWith("valid: " + expectedName + " of cluster");
+  }
+
+  private String formatSecondarySiteProposal(int member, String keyDirectory) throws IOException {
+    Genesis genesis = GenesisFile.read(directory.resolve("genesis.json"));
+    Epoch epoch = Epoch.createFirst(genesis, Crypto.createNative());
+    ObserverChange change =
+        new ObserverChange(NodeIds.getStandbyId(member), readMember(keyDirectory));
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1, 0, List.of(), List.of(), 1, genesis.parameters(), null, null, List.of(change));
+    return ProposalSummary.create(
+            new ProposalFile(epoch.getClusterId(), proposal, List.of()), epoch, List.of())
+        .formatText();
   }
 
   /** The recording covers the whole JVM, so the files of concurrent tests are excluded. */

@@ -37,7 +37,7 @@ public final class GenesisBuilder {
             encoder -> encoder.writeString(seedText).writeList(members));
     Genesis genesis = new Genesis(name, seed, committeeCount, parameters, members);
     genesis.verifyKeys(bls);
-    MemberChecks.checkChanges(List.of(), members);
+    MemberChecks.checkChanges(List.of(), members.stream().map(List::of).toList());
     // The ledger rejects more accounts than a replica can hold.
     var _ = new SettlementLedger(genesis);
     return genesis;

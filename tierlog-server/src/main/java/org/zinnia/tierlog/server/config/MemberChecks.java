@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -22,9 +23,10 @@ public final class MemberChecks {
 
   /**
    * Rejects a shared name, address or client key, or a malformed key or certificate, that {@code
-   * next} has and {@code current} has not.
+   * next} has and {@code current} has not. Each element of both lists holds the sites of one
+   * member, which may share only their name.
    */
-  public static void checkChanges(List<Member> current, List<Member> next) {
+  public static void checkChanges(List<List<Member>> current, List<List<Member>> next) {
     ListMultimap<String, String> currentOwners = indexOwners(current);
     indexOwners(next)
         .asMap()
@@ -35,21 +37,27 @@ public final class MemberChecks {
                     "members %s have the same %s",
                     String.join(" and ", owners),
                     value));
-    Set<Member> unchanged = Set.copyOf(current);
-    next.stream().filter(member -> !unchanged.contains(member)).forEach(MemberChecks::checkKeys);
+    Set<Member> unchanged = current.stream().flatMap(List::stream).collect(Collectors.toSet());
+    next.stream()
+        .flatMap(List::stream)
+        .filter(member -> !unchanged.contains(member))
+        .forEach(MemberChecks::checkKeys);
   }
 
   /** Returns the names of the members by each value that must be unique. */
-  private static ListMultimap<String, String> indexOwners(List<Member> members) {
+  private static ListMultimap<String, String> indexOwners(List<List<Member>> sitesByMember) {
     ListMultimap<String, String> owners = LinkedListMultimap.create();
-    for (Member member : members) {
-      Stream.concat(
-              Stream.of(
-                  "name " + member.name(),
-                  "address " + member.peerAddress(),
-                  "address " + member.clientAddress()),
-              member.clientKeys().stream().map(key -> "client key " + key.toHex()))
-          .forEach(value -> owners.put(value.toLowerCase(Locale.ROOT), member.name()));
+    for (List<Member> sites : sitesByMember) {
+      sites.stream()
+          .map(Member::name)
+          .distinct()
+          .forEach(name -> owners.put("name " + name.toLowerCase(Locale.ROOT), name));
+      for (Member site : sites) {
+        Stream.concat(
+                Stream.of("address " + site.peerAddress(), "address " + site.clientAddress()),
+                site.clientKeys().stream().map(key -> "client key " + key.toHex()))
+            .forEach(value -> owners.put(value.toLowerCase(Locale.ROOT), site.name()));
+      }
     }
     return owners;
   }
