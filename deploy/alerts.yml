@@ -134,6 +134,14 @@ groups:
         annotations:
           summary: "tierlog status has had no answer for 5 minutes on {{ $labels.instance }}"
 
+      - alert: TierlogClusterStatusMissing
+        # Without the series neither alert above can fire. The timer that writes it runs beside a gateway.
+        expr: absent(tierlog_cluster_status_timestamp_seconds) and on () up{job="tierlog-gateway"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No target exports the metrics of tierlog status, so spare replicas are not monitored"
+
   - name: tierlog-gateway
     rules:
       - alert: TierlogGatewayUnavailable

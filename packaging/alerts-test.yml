@@ -117,3 +117,14 @@ tests:
       - {series: tierlog_gateway_tls_expiry_timestamp_seconds, values: 2000000x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+
+  # Bug 792.
+  - name: a cluster status that no target exports raises an alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tierlog-gateway"}', values: 1x30}
+      - {series: 'up{job="node"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="TierlogClusterStatusMissing"}', value: 1}]
