@@ -20,7 +20,7 @@ Percentiles of stages do not add up, so `bench stages` now prints each stage's m
 | Replies and verification | 18 | 3 | 5 | |
 | In all | 386 | 302 | 390 | |
 
-Collections are not the cause, and neither is the disk: in `/dev/shm` the p99 was 376 ms.
+The disk is not the cause: in `/dev/shm` the p99 was 376 ms.
 
 ## Each change
 
@@ -34,6 +34,8 @@ Collections are not the cause, and neither is the disk: in `/dev/shm` the p99 wa
 | ... with a status 8 ms after any change instead | 287 | 363 | 0.78 | No: more messages for a gain near the noise |
 | ... with blocks spaced at 95% of even instead of 70% | 291 | 362 | 0.71 | No: the wait for a block did not fall |
 | ... with the ahead-of-time cache | 290 | 366 | 0.73 | Already the default of a machine's only replica |
+
+With what was kept, three alternating pairs gave a p99 of 369, 356 and 362 ms against 538, 649 and 486, and 0.80 to 0.85 core against 0.52 to 0.59.
 
 **Built and reverted** by `a09cfafc`. On 120 four-core machines a block took 7.5 ms to build and 7.2 ms to check, mostly for twelve lane certificates, and a receipt waits for two of each.
 
