@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.consensus;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
@@ -34,6 +36,20 @@ class ViewTimerTest {
     isLeaderSilent = true;
     failRounds(roundCount);
     assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedHalfTimeouts * (TIMEOUT_MS / 2L));
+  }
+
+  @Test
+  void aLeaderThatWasHeardGetsOneRoundTripAndAKeepaliveIntervalOnAGlobalNetwork() {
+    EngineConfig config = new EngineConfig(fixture.config.validators(), fixture.config.self(), fixture.config.signer(), 50, Timing.derive(Parameters.derive(350, 4, 1)));
+    StepClock clock = new StepClock(0, 0);
+    ViewTimer globalTimer = new ViewTimer(config, clock);
+    globalTimer.onLeaderMessage();
+
+    while (!globalTimer.pollSilence()) {
+      clock.setTime(clock.getNowMs() + 1, 0);
+    }
+
+    assertThat(clock.getNowMs()).isEqualTo(560).isLessThan(config.getSilenceTimeoutMs());
   }
 
   @Test
