@@ -119,14 +119,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   @Override
   public List<Integer> listLiveHolders() {
-    List<Integer> holders = engine.listLiveHolders();
-    // The view change waits for this fetch, so it goes to the own region or else the most central.
-    int minRank = holders.stream().mapToInt(this::rankDistance).min().orElse(0);
-    return holders.stream().filter(holder -> rankDistance(holder) == minRank).toList();
-  }
-
-  private int rankDistance(int member) {
-    return epoch.getMember(member).region().equals(epoch.getMember(outbox.getSelf()).region()) ? -1 : lane.getCommittee().getRegionRank(member);
+    return engine.listLiveHolders();
   }
 
   @Override
