@@ -47,3 +47,9 @@ Stopping while votes are late, and charging each batch's votes to the vote windo
 | 8 replicas fell from 120,000/s to 33,000/s | No collapse of the protocol was reproduced. At 48 MB/s, eight replicas with four cores have a p99 of 0.7 s. With half a core they save 15.7 and 11.2 MB/s, which is 39,000 and 28,000/s, with no leader change and at most 3% duplicates. That fits starvation by other work, as does that run's send lag of 6.7 s. It does not explain its 18 GB on disk, which predates the present flow control |
 | Resident memory kept rising in overload | Not examined: the simulator has no resident memory. In the later [runs at five times the capacity](../docs/fault-results.md#overload) no replica exceeded 1.7 GiB, but they lasted 45 s |
 | A p99 of 5.4 s as the first archive copies ended | Not examined again. [Three alternating runs](archive-and-audit.md) had not repeated it, and the machine had a load average near 60 |
+
+## The margin that remains
+
+A later trace of seed 6 shows how a saturated lane loses its leader. The vote window bounds only the first round, in which a batch took about 300 ms to reach a quorum. With the
+second round, commits took 420 to 600 ms, of a timeout of 716 ms. One batch that needed 460 ms for that first step then deposed the leader. Its successor started with
+the same batch size and a backlog, and fell too. Two of eight seeds had such an event. A smaller window would cost the goodput that the overload targets need.

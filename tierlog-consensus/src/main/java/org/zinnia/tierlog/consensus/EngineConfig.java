@@ -75,7 +75,10 @@ public record EngineConfig(
   /** Returns half of the silence timeout, without the part that is due to a long distance. */
   int getKeepaliveIntervalMs() {
     // The round trip of replicas that share cores stands for their scheduling delays.
-    int distanceMs = Parameters.isPackedInterval(proposalIntervalMs) ? 0 : Math.max(0, roundTripMs() - CONTINENTAL_ROUND_TRIP_MS);
+    int distanceMs =
+        Parameters.isPackedInterval(proposalIntervalMs)
+            ? 0
+            : Math.max(0, roundTripMs() - CONTINENTAL_ROUND_TRIP_MS);
     return getSilenceTimeoutMs() / 2 - distanceMs;
   }
 

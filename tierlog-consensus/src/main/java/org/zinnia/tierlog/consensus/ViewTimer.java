@@ -153,7 +153,10 @@ final class ViewTimer {
     lastPollMs = nowMs;
     clock.schedulePoll(nowMs + config.getKeepaliveIntervalMs());
     long factor = Math.clamp(getBackoffFactor(), getColdFactor(), MAX_SILENCE_FACTOR);
-    int timeoutMs = hasHeardLeader && factor == 1 ? config.getKeepaliveTimeoutMs() : config.getSilenceTimeoutMs();
+    int timeoutMs =
+        hasHeardLeader && factor == 1
+            ? config.getKeepaliveTimeoutMs()
+            : config.getSilenceTimeoutMs();
     return isConnectionLost || clock.isDue(lastMessageMs + factor * timeoutMs);
   }
 

@@ -1,6 +1,4 @@
 package org.zinnia.tierlog.consensus;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
@@ -10,7 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 class ViewTimerTest {
   private final ValidatorFixture fixture =
@@ -40,7 +40,13 @@ class ViewTimerTest {
 
   @Test
   void aLeaderThatWasHeardGetsOneRoundTripAndAKeepaliveIntervalOnAGlobalNetwork() {
-    EngineConfig config = new EngineConfig(fixture.config.validators(), fixture.config.self(), fixture.config.signer(), 50, Timing.derive(Parameters.derive(350, 4, 1)));
+    EngineConfig config =
+        new EngineConfig(
+            fixture.config.validators(),
+            fixture.config.self(),
+            fixture.config.signer(),
+            50,
+            Timing.derive(Parameters.derive(350, 4, 1)));
     StepClock clock = new StepClock(0, 0);
     ViewTimer globalTimer = new ViewTimer(config, clock);
     globalTimer.onLeaderMessage();
