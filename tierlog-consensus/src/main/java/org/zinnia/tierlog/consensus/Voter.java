@@ -78,10 +78,6 @@ final class Voter {
     return proposal.getHeight() > Math.max(acceptedHeight, chain.getRoot().height());
   }
 
-  boolean hasAccepted(long height) {
-    return height <= acceptedHeight;
-  }
-
   void onNewView(QuorumCertificate base) {
     highestBase = base;
     requestedBase = base;
