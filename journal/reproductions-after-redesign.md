@@ -3,7 +3,7 @@
 A model that wrote none of the product ran the earlier testers' scripts on real processes of `a0fda07a`, after flow control, failover and the commit path had been redesigned.
 The scripts are not in the repository. Up to nine ran at once on 12 shared cores, with a load average of 60 to 160, so these runs say nothing about time bounds. The later ones used only the JVM's first compiler.
 
-Of 121 scripts, 99 held, 6 are replaced by tests, and 16 have no verdict.
+Of 121 scripts, 102 held, 6 are replaced by tests, and 13 have no verdict.
 
 ## Scripts that held after an adaptation
 
@@ -35,8 +35,8 @@ Most of these write gigabytes. Running them side by side was a mistake: they fil
 
 | State | Scripts |
 |---|---|
-| Stopped | `archive_unmounted_before_first_deletion`, `backfill_of_large_state_exhausts_heap`, `hung_archive_reported_ready`, `killed_backfill_lacks_certificates`, `lost_archive`, `restored_block_leaves_outcomes_missing`, `restored_range_lacks_certificates`, `restored_segment_overlaps_spans` |
-| Not run | `scrub_misses_lost_block`, `second_restore_reads_replaced_segment`, `snapshot_never_arrives_over_slow_link`, `s3_copy_timeout_stops_archiving`, `s3_stalled_upload_hangs_archiver`, `released_large_batch_rejected`, `tarball_overwrites_previous_release`, `outage_recovery_time` |
+| Stopped | `archive_unmounted_before_first_deletion`, `hung_archive_reported_ready`, `killed_backfill_lacks_certificates`, `lost_archive`, `restored_range_lacks_certificates`, `restored_segment_overlaps_spans`, and for lack of time `scrub_misses_lost_block` |
+| Not run | `second_restore_reads_replaced_segment`, `s3_copy_timeout_stops_archiving`, `s3_stalled_upload_hangs_archiver`, `released_large_batch_rejected`, `tarball_overwrites_previous_release`, `outage_recovery_time` |
 
 ## The recorded check
 
