@@ -51,3 +51,6 @@ over 3 s. In simulations of 120 members, on that build and those just before it,
 | `censor:packed` | Two censoring leaders of tier 2 in a row, each for an order deadline |
 | `censor:even` | One such leader, and then the lanes' inclusion deadline: their leaders are replaced after 3 s |
 | `delay_proposals:even` | Tier 2's leader commits in bursts and stays, which makes the median 1.5 s. One lane's leader change adds the rest |
+
+At that commit, `LyingLeadersTest` with censors takes 5.3 s instead of at most 5, and 4.5 s before the changes to repair. The slowest stream is hedged from one censoring lane to a second and back,
+waits there for a second lying leader, and only then reaches an honest one.
