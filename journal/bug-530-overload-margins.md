@@ -1,6 +1,6 @@
 # Bug 530: 100 overloaded members narrowly miss their targets
 
-**Found by** `FlowControlTest`. **Open.** It is a regression: all seven runs passed before the credits, the view timer and the pipelined blocks.
+**Found by** `FlowControlTest`. **Partly fixed.** It is a regression: all seven runs passed before the credits, the view timer and the pipelined blocks.
 
 100 simulated members have CPU for about 16 MB/s. The targets are a goodput of 14.4 MB/s, and a p99 of 2 s for members within their share.
 
@@ -21,4 +21,25 @@ The other two runs were not traced. Which seeds miss changes with every small ed
 **Tried.** Letting the order window grow during a stall raised goodput by about 2 MB/s, and was kept. Also leaving stalls out of the rate met the goodput in all seven runs, but
 missed the p99 in five. Twice the burst allowance, with a shorter order horizon, gave a p99 of 2.4 to 2.6 s.
 
-**Tests.** The three expected failures of `FlowControlTest` that name this bug.
+**Tests.** `FlowControlTest.overloadCostsNoThroughputAndFairMembersSkipTheBacklog`.
+
+## Second attempt
+
+The figures above are those before it. Each figure below is one simulated run on an intermediate build, and nearly equal builds differ by up to 1 MB/s.
+
+**Traced.** In seed 5 a leader paused. Its successor started above the capacity while all members resent, reported its own late certificate, and was deposed.
+Members just within their share also lost all priority at once when their balance reached zero.
+
+| Change | Result |
+|---|---|
+| A leader tells its committee of an overload. Its successor starts lower and omits that report. Weights fall gradually, and an idle flow keeps a head start | Seed 5: fair p99 from 2,247 to 1,827 ms, one leader deposed instead of three. Not measured apart |
+| Two batches fill the vote window in an overload | Fair p99 1,236 to 1,711 ms in all seven runs, at 14.3 to 17.3 MB/s. Committees of four at 20 Mbit/s fell from 1.48 to 1.14 MB/s, so only large ones do it |
+| With it, an order window a quarter larger | The three weakest runs: 14.3, 15.4 and 14.7 to 16.3, 16.0 and 14.9 MB/s |
+| No hedge while tier 2 stalls | A split of 28 members drained in 2.1 and 3.3 s, against 2.7 and 3.3 s |
+| Without an overload, a view starts at 2.5 times the load | No gain in splits of 14 and 48 members, whose busiest machines are out of CPU |
+| Not kept: hedging a stream that waits for credit into a quicker lane | 14.5 instead of 16.0 MB/s. Limited to lanes that do not throttle, it changed nothing beside one slow leader. See the commit "Try hedging a queued stream into a quicker lane" |
+| Not kept: a smaller bundle preempts a demand only if that gains a timeout | Four censoring leaders cost 6.3 and 3.6 s, against 4.4 and 3.8 s |
+| Pace and credit follow the order window's reserve, since slow first blocks after a power cut had lowered them | Not measured |
+
+**Still open.** Goodput has a margin of only 3% in the worst seed. On real processes (`overload/links-20`, eight replicas on four shared cores, one run each) goodput went from
+3,587 to 3,795/s, the quiet p99 from 1,997 to 1,566 ms, and failovers from 5 to 1. Leaders deposed went from 1 to 2, both after a gap of a whole timeout between commits, which was not traced.

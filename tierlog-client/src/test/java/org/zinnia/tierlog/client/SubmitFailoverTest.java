@@ -334,8 +334,13 @@ class SubmitFailoverTest {
     transport.resultDelayMs = _ -> (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS);
     offerLoad(60_000, 100);
     int earlierCount = transport.failoverCount;
+    int earlierSentCount = transport.sentBundles.size();
 
-    offerLoad(60_000, 100);
+    assertThat(offerLoad(60_000, 100)).isLessThanOrEqualTo(3 * TIMEOUT_MS);
+
+    // One hedge repeats the bundles of three timeouts, and those of the two for which it lasts.
+    assertThat(transport.sentBundles.size() - earlierSentCount)
+        .isLessThanOrEqualTo((60_000 + 5 * TIMEOUT_MS) / 100 + 1);
 
     assertThat(transport.failoverCount).isEqualTo(earlierCount);
     assertThat(transport.entryReplicas).hasSizeBetween(2, 5);
@@ -379,6 +384,35 @@ class SubmitFailoverTest {
     }
 
     assertThat(Set.copyOf(listSentRequestIds())).hasSameSizeAs(submissionTimesMs);
+  }
+
+  @Test
+  void backlogDrainsAtTheCreditOfAnotherMembersReplica() {
+    transport.creditWindow = _ -> 80 << 20;
+    transport.silentReplicas.add(0);
+    offerLoad(1000, BUSY_INTERVAL_MS);
+    transport.resultDelayMs = _ -> 200;
+    IntStream.range(0, 30_000).forEach(index -> submitBundle(index % 3));
+    transport.runFor(1500);
+    long unresolvedCount = transport.failover.listBundles().size();
+    transport.runFor(200);
+    long resolvedCount = unresolvedCount - transport.failover.listBundles().size();
+
+    assertThat(transport.failover.getReplica()).isNotZero();
+    assertThat(resolvedCount * BUNDLE_BYTES).isBetween(60L << 20, 80L << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 800})
+  void backlogInAnOverloadOpensNoSecondCall(int ownLagMs) {
+    transport.logState = LogState.OVERLOADED;
+    transport.ownLagMs = ownLagMs;
+    IntStream.range(0, 40_000).forEach(_ -> submitBundle(0));
+    assertThat(transport.sentBundles).hasSizeLessThan(1000);
+    transport.runFor(TIMEOUT_MS + 1000);
+
+    assertThat(transport.failover.listBundles()).isNotEmpty();
+    assertThat(transport.entryReplicas).containsExactly(0);
   }
 
   @Test

@@ -475,7 +475,8 @@ public final class Engine {
 
   /** Only the leader can tell for how long its proposals have been queueing on its own link. */
   private void pollKeepalive() {
-    boolean isLate = timer.isCertificateLate(highest.getProposal().height());
+    boolean isLate =
+        timer.isCertificateLate(highest.getProposal().height()) && !host.isSustainingLoad();
     if (nextKeepalive.hasExpired() || isLate != wasLate) {
       wasLate = isLate;
       nextKeepalive.restart(config.getKeepaliveIntervalMs());

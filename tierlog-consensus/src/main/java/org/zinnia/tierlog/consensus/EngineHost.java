@@ -52,6 +52,13 @@ public interface EngineHost extends RecoveryHost {
   /** Reports a verified commit certificate for a greater height than any before. */
   void onCommit(QuorumCertificate certificate);
 
+  /**
+   * Returns whether this leader's proposals queue because of a burst, and not of a failing link.
+   */
+  default boolean isSustainingLoad() {
+    return false;
+  }
+
   /** Returns whether the leader has left out something that it should have included by now. */
   boolean isLeaderCensoring();
 

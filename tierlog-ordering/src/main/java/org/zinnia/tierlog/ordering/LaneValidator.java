@@ -249,4 +249,9 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   public boolean isLeaderCensoring() {
     return isBundleOverdue;
   }
+
+  @Override
+  public boolean isSustainingLoad() {
+    return mempool.isSustainingLoad();
+  }
 }

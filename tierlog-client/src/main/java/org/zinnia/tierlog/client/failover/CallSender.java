@@ -21,6 +21,9 @@ final class CallSender {
   /** Several blocks, so that the age of the last ping does not count as lag. */
   private static final int MAX_LAG_MS = 500;
 
+  /** In an overload, a correct replica may be a whole window of batches behind another. */
+  private static final int MAX_OVERLOADED_LAG_MS = 900;
+
   private static final class StreamQueue {
     final NavigableMap<Long, QueuedBundle> unsent = new TreeMap<>();
     long unansweredCost;
@@ -61,10 +64,14 @@ final class CallSender {
 
   /** Returns whether the replica's own status shows it to be slower than {@code candidate}. */
   boolean isSlowerThan(SubmitTransport.Health candidate) {
+    long maxLagMs =
+        candidate.logState() == SubmitTransport.LogState.OVERLOADED
+            ? MAX_OVERLOADED_LAG_MS
+            : MAX_LAG_MS;
     return lastHealth != null
         && ((lastHealth.isRecentlyDeposed() && !candidate.isRecentlyDeposed())
             || (candidate.logState() != SubmitTransport.LogState.STALLED
-                && candidate.blockTimeMs() - MAX_LAG_MS > lastHealth.blockTimeMs()));
+                && candidate.blockTimeMs() - maxLagMs > lastHealth.blockTimeMs()));
   }
 
   boolean hasResponded() {

@@ -485,6 +485,9 @@ public sealed interface PeerMessage extends Encodable {
    */
   record CreditGrant(EngineId engine, int member, long cost, boolean isThrottled)
       implements Scoped {
+    /** The {@code member} of a notice to the committee that the lane has a lasting backlog. */
+    public static final int ANY_MEMBER = Integer.MAX_VALUE;
+
     public CreditGrant {
       Checks.checkRange("member", member, 0, Integer.MAX_VALUE);
       Checks.checkRange("cost", cost, 0, Limits.MAX_COUNTER);

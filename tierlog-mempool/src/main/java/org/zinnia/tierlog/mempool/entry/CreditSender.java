@@ -131,7 +131,11 @@ final class CreditSender {
 
   void onGrant(int sender, PeerMessage.CreditGrant grant) {
     Lane lane = lanes.get(grant.engine().lane());
-    if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {
+    if (sender == lane.getLeader()
+        && grant.member() == PeerMessage.CreditGrant.ANY_MEMBER
+        && lane.getCommittee().contains(outbox.getSelf())) {
+      load.onOverloadNotice();
+    } else if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {
       long expiryMs = clock.getNowMs() + epoch.getTiming().grantLifetimeMs();
       grants.put(
           new GrantKey(lane.getIndex(), grant.member()),

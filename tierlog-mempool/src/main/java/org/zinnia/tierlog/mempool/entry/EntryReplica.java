@@ -94,7 +94,9 @@ public final class EntryReplica {
     }
     // A false report only makes a client wait longer before it hedges.
     boolean isOverloaded =
-        sender.hasThrottledMember() || load.getOrderDelayMs() > timing.minHedgeDelayMs();
+        sender.hasThrottledMember()
+            || load.isOverloaded()
+            || load.getOrderDelayMs() > timing.minHedgeDelayMs();
     return isOverloaded ? LogCondition.OVERLOADED : LogCondition.NORMAL;
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
+import org.zinnia.tierlog.mempool.flow.Pacer;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -65,7 +66,7 @@ final class HedgeTimer {
   double computeBatchLateness(PendingStream stream) {
     VerifiedBundle bundle = stream.findUnbatchedBundle();
 
-    if (bundle == null || progress.isInOutage() || isInTransfer(stream, bundle)) {
+    if (bundle == null || progress.isStalled() || isInTransfer(stream, bundle)) {
 
       return 0;
     }
@@ -123,7 +124,11 @@ final class HedgeTimer {
         (long) lane.getCommittee().getSize() * bundle.getByteCount() <= carriedBytes
             && !(isLarge(bundle.getByteCount()) && lane.getTransferBackoffMs() > 0);
     boolean isLogRunning = progress.limitToRunningMs(unbatchedMs) > timing.roundTripMs();
+    // In an overload, a large committee's copies on a first suspicion would slow a correct leader.
     return areCopiesAffordable
+        && (stream.getHedgeCount() > 0
+            || !load.isOverloaded()
+            || lane.getCommittee().getSize() < Pacer.LARGE_COMMITTEE_SIZE)
         && (lane.getSilenceMs() < timing.minHedgeDelayMs()
             || (isLogRunning && (stream.getHedgeCount() > 0 || lane.getWaitingMs() == 0)));
   }
@@ -139,7 +144,7 @@ final class HedgeTimer {
     int member = stream.getId().member();
     boolean isLogFull =
         isRecovering()
-            || load.isCongested()
+            || (load.isCongested() && load.isOverloaded())
             || 2 * sender.countThrottlingLanes(member) > lanes.size();
     return Math.min(
         (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * timing.targetDelayMs(),

@@ -143,7 +143,10 @@ final class LaneSelector {
             .thenComparing(current::equals)
             .thenComparing(this::isFailing)
             .thenComparing(lane -> peers.hasFailed(lane.getIndex(), clock.getNowMs()))
-            .thenComparing(lane -> lane.getWaitingMs() > epoch.getTiming().minHedgeDelayMs())
+            .thenComparing(
+                lane ->
+                    Math.max(lane.getWaitingMs(), lane.getSilenceMs())
+                        > epoch.getTiming().minHedgeDelayMs())
             .thenComparing(lane -> !goodLanes.contains(lane)));
   }
 

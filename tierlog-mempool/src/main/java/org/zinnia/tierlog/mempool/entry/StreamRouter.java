@@ -194,7 +194,7 @@ final class StreamRouter {
     if (timer.isEscalationDue(stream, bundle)) {
       outbox.forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
     }
-    if (load.isCongested() || progress.isStalled() || HedgeTimer.isLarge(bundle.getByteCount())) {
+    if (load.isCongested() || HedgeTimer.isLarge(bundle.getByteCount())) {
       return;
     }
 

@@ -117,6 +117,14 @@ final class DeliveryWindow {
         : (long) (costPerMs * Math.clamp(nowMs - deliveredMs - usualGapMs, 0, minHorizonMs));
   }
 
+  /** Returns the rate of deliveries since the oldest batch in the stage was sent. */
+  double measureCurrentRate(long nowMs) {
+    Flight oldest = flights.peekFirst();
+    return oldest == null
+        ? 0
+        : (double) (deliveredCost - oldest.startCost()) / Math.max(1, nowMs - oldest.sentMs());
+  }
+
   boolean isDraining() {
     return state == State.DRAINING;
   }

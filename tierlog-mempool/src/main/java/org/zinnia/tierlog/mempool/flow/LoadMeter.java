@@ -44,6 +44,9 @@ public final class LoadMeter {
 
   private static final double BACKLOG_SAMPLE_WEIGHT = 0.125;
 
+  /** A leader repeats its notice of an overload in each target delay. */
+  private static final int NOTICE_TARGET_DELAYS = 3;
+
   /** Bounds the reads of {@link #restoreLoad}. */
   private static final int RESTORED_BLOCK_COUNT = 32;
 
@@ -63,6 +66,7 @@ public final class LoadMeter {
 
   private double windowShare;
   private long congestionEndMs = Long.MIN_VALUE;
+  private long overloadEndMs = Long.MIN_VALUE;
   private long lastBlockMs;
   private long lastTimestampMs;
 
@@ -131,7 +135,8 @@ public final class LoadMeter {
     if (costs.isEmpty()) {
       return;
     }
-    long timestampGapMs = timestampMs - lastTimestampMs;
+    long timestampGapMs =
+        lastTimestampMs == 0 && !isCurrent ? timing.roundTripMs() : timestampMs - lastTimestampMs;
     // A replica that lags by a few blocks commits them in one burst.
     long gapMs =
         isCurrent ? Math.max(clock.getNowMs() - lastBlockMs, timestampGapMs / 2) : timestampGapMs;
@@ -155,8 +160,7 @@ public final class LoadMeter {
     recentCost += blockCost;
     usualCost += blockCost;
     peakRate = Math.max(peakRate, recentCost / Math.max(recentMs, timing.targetDelayMs()));
-    double burstCost =
-        Math.max(MIN_BURST_COST, 2 * peakRate * timing.orderWindowMs() / memberCount);
+    double burstCost = getBurstCost();
     for (MemberLoad load : memberLoads.values()) {
       double balance = load.shareBalance + (double) blockShareCost / memberCount;
       load.shareBalance = Math.clamp(balance, -burstCost, burstCost);
@@ -200,6 +204,15 @@ public final class LoadMeter {
     return (long) (windowShare * timing.orderWindowMs());
   }
 
+  public void onOverloadNotice() {
+    overloadEndMs = clock.getNowMs() + (long) NOTICE_TARGET_DELAYS * timing.targetDelayMs();
+  }
+
+  /** Returns whether a leader of this replica's own lane has recently stated a lasting backlog. */
+  public boolean isOverloaded() {
+    return clock.getNowMs() < overloadEndMs;
+  }
+
   /** Returns whether the lanes' order windows have recently been nearly full. */
   public boolean isCongested() {
     return clock.getNowMs() < congestionEndMs;
@@ -211,10 +224,11 @@ public final class LoadMeter {
    * share of all lanes' windows.
    */
   public long getGuaranteedCredit(int member, int usedLaneCount) {
-    double share =
-        recentLaneCosts.length
-            * Math.max(getRecentShare(member) / usedLaneCount, 0.5 / memberCount);
-    return Math.max(MIN_CREDIT, (long) (share * getMeanLaneRate() * timing.creditWindowMs()));
+    double share = Math.max(getRecentShare(member) / usedLaneCount, 0.5 / memberCount);
+    // A fault lowers the recent rate just when its backlog needs credit.
+    double rate =
+        Math.max(getMeanLaneRate() * recentLaneCosts.length, isOverloaded() ? 0 : peakRate);
+    return Math.max(MIN_CREDIT, (long) (share * rate * timing.creditWindowMs()));
   }
 
   /** Returns the cost per millisecond that {@code member} can expect of a full lane. */
@@ -231,15 +245,21 @@ public final class LoadMeter {
   /**
    * Returns the weight of the member's next bundle in a leader's fair queue, if that brings its
    * unordered bundles to {@code cost}. Within an equal share of the log, it suffices to get four
-   * times that share from a single lane. Beyond, it is the member's usual share. A backlog grows in
-   * proportion to that, so all backlogs drain in the same time, as if the oldest work went first.
+   * times that share from a single lane. Within one more burst, it falls to the member's usual
+   * share. A backlog grows in proportion to that, so all backlogs drain in the same time, as if the
+   * oldest work went first.
    */
   public double getQueueWeight(int member, long cost) {
-    double guaranteedWeight =
-        getMemberLoad(member).shareBalance >= cost
-            ? GUARANTEED_WEIGHT_FACTOR * recentLaneCosts.length / memberCount
-            : 0;
-    return Math.max(guaranteedWeight, getUsualWeight(member));
+    double usualWeight = getUsualWeight(member);
+    double excessShare =
+        Math.clamp((cost - getMemberLoad(member).shareBalance) / getBurstCost(), 0, 1);
+    return usualWeight
+        * StrictMath.pow(Math.max(1, getGuaranteedWeight() / usualWeight), 1 - excessShare);
+  }
+
+  /** Returns the least weight of a member within its equal share. */
+  public double getGuaranteedWeight() {
+    return GUARANTEED_WEIGHT_FACTOR * recentLaneCosts.length / memberCount;
   }
 
   /** Returns the lane's cost per millisecond, or the mean lane's if that is higher. */
@@ -254,6 +274,10 @@ public final class LoadMeter {
 
   double getMeanLaneRate() {
     return Math.max(MIN_COST_PER_MS, recentCost / recentMs) / recentLaneCosts.length;
+  }
+
+  private double getBurstCost() {
+    return Math.max(MIN_BURST_COST, 2 * peakRate * timing.orderWindowMs() / memberCount);
   }
 
   private double getRecentShare(int member) {

@@ -15,13 +15,24 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * <em>reserve</em>: its windows hold the lane's present load for several times their horizons.
  */
 public final class Pacer {
-  // A view starts at these multiples of the lane's load, which drain its predecessor's backlog.
-  private static final double INITIAL_VOTE_LOAD_FACTOR = 1.2;
-  private static final double INITIAL_ORDER_LOAD_FACTOR = 2;
+  // A view starts at these multiples of the lane's load. The first drains the backlog of a fault.
+  // In an
+  // overload that load is the whole capacity, of which the resent bundles take a part.
+  private static final double INITIAL_LOAD_FACTOR = 2.5;
+  private static final double OVERLOADED_INITIAL_LOAD_FACTOR = 0.7;
+
+  /** A leader below this part of the earlier load reports its late certificates. */
+  private static final double SUSTAINED_LOAD_SHARE = 1.0 / 3;
 
   // The order rate that is assumed for the first load of a log, and for how long.
   private static final double EMPTY_LOG_ORDER_COST_PER_MS = 1000;
   private static final int EMPTY_LOG_TARGET_DELAYS = 3;
+
+  /** A log's first load may be an overload, so it sets no reserve until this has filled. */
+  private static final double EMPTY_LOG_RESERVE_SHARE = 0.6;
+
+  /** For this many target delays, resent bundles and fetches share a new leader's link. */
+  private static final int TAKEOVER_TARGET_DELAYS = 6;
 
   /** The least order window, as a multiple of the least vote window. */
   private static final int MIN_ORDER_VOTE_WINDOWS = 2;
@@ -29,6 +40,8 @@ public final class Pacer {
   // With a full reserve, each window assumes this multiple of the lane's load.
   private static final double VOTE_RESERVE_FACTOR = 2;
   private static final double ORDER_RESERVE_FACTOR = 3;
+
+  private static final double SPENT_RESERVE_SHARE = 0.25;
 
   // A backlog uses up the reserve in this many target delays, and its absence restores it.
   private static final int RESERVE_DRAIN_TARGET_DELAYS = 4;
@@ -54,15 +67,27 @@ public final class Pacer {
   /** Each batch costs a round of messages, so a leader waits for this part of a window. */
   private static final int MIN_ROOM_DIVISOR = 4;
 
+  /**
+   * A quiet member's bundle waits for the next batch, so an order window holds at least this many.
+   */
+  private static final int MIN_ORDER_WINDOW_BATCHES = 8;
+
+  /** From this size on, the votes take a fifth of an overloaded leader's CPU. */
+  public static final int LARGE_COMMITTEE_SIZE = 16;
+
+  /** Larger batches spend longer in each stage, so their order window is this much larger. */
+  private static final double LARGE_BATCH_ORDER_FACTOR = 1.25;
+
   private final LoadMeter load;
   private final int lane;
   private final Timing timing;
   private final long roundCost;
+  private final boolean isCommitteeLarge;
   private final long maxOrderWindow;
   private final DeliveryWindow votes;
   private final DeliveryWindow order;
   private final NavigableMap<Long, Long> proposalTimesMs = new TreeMap<>();
-  private double reserveShare = INITIAL_VOTE_LOAD_FACTOR / VOTE_RESERVE_FACTOR;
+  private double reserveShare;
   private double loadBeforeBacklog;
   private boolean isBacklogged;
   private long minVoteWindow;
@@ -70,16 +95,22 @@ public final class Pacer {
   private long firstProposalMs = Long.MAX_VALUE;
 
   private long backlogUpdatedMs = Long.MAX_VALUE;
+  private long throttlingStartMs;
   private long throttlingEndMs = Long.MIN_VALUE;
 
   public Pacer(LoadMeter load, int lane, int committeeSize, Parameters parameters) {
     double peakLoad = load.getPeakLaneLoad(lane);
     this.isLogEmpty = load.getLaneLoad(lane) == 0;
+    double initialRate =
+        peakLoad * (load.isOverloaded() ? OVERLOADED_INITIAL_LOAD_FACTOR : INITIAL_LOAD_FACTOR);
+    this.reserveShare = isLogEmpty ? EMPTY_LOG_RESERVE_SHARE : load.isOverloaded() ? 0 : 1;
+
     this.load = load;
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
     this.timing = Timing.derive(parameters);
     this.roundCost = Cost.computeRoundCost(committeeSize);
+    this.isCommitteeLarge = committeeSize >= LARGE_COMMITTEE_SIZE;
     this.minVoteWindow = roundCost;
     this.maxOrderWindow = parameters.laneWindowBytes();
     this.votes =
@@ -87,13 +118,13 @@ public final class Pacer {
             timing.voteWindowMs(),
             timing.voteWindowMs() * 5 / 4,
             timing.laneIntervalMs(),
-            Math.max(LoadMeter.MIN_COST_PER_MS, INITIAL_VOTE_LOAD_FACTOR * peakLoad));
+            Math.max(LoadMeter.MIN_COST_PER_MS, initialRate));
     this.order =
         new DeliveryWindow(
             timing.orderWindowMs(),
             timing.targetDelayMs() * 4 / 3,
             timing.orderWindowMs() / 4,
-            Math.max(LoadMeter.MIN_COST_PER_MS, INITIAL_ORDER_LOAD_FACTOR * peakLoad));
+            Math.max(LoadMeter.MIN_COST_PER_MS, Math.max(peakLoad, initialRate)));
     if (isLogEmpty) {
       order.startMeasuring();
     }
@@ -103,17 +134,19 @@ public final class Pacer {
   public long getBatchLimit(long unorderedCost, long nowMs) {
     double reserveRate = reserveShare * loadBeforeBacklog;
     long voteWindow = Math.max(minVoteWindow, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
-    // The order window keeps its whole reserve at first, or it could not clear a fault's backlog.
-    double orderReserveRate = Math.min(2 * reserveRate, loadBeforeBacklog);
-    double minOrderRate = Math.max(ORDER_RESERVE_FACTOR * orderReserveRate, getAssumedOrderRate());
+
     long orderWindow =
         Math.min(
             maxOrderWindow,
             Math.max(
                 MIN_ORDER_VOTE_WINDOWS * minVoteWindow,
                 Math.max(
-                    order.getWindow(minOrderRate),
-                    order.getWindow(0) + order.computeStallCost(timing.roundTripMs(), nowMs))));
+                    order.getWindow(getAssumedOrderRate()),
+                    order.getWindow(
+                            usesLargeBatches()
+                                ? LARGE_BATCH_ORDER_FACTOR * order.getCostPerMs()
+                                : 0)
+                        + order.computeStallCost(timing.roundTripMs(), nowMs))));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
@@ -121,6 +154,10 @@ public final class Pacer {
         || votes.isDraining()
         || order.isDraining()) {
       return 0;
+    }
+    if (usesLargeBatches()) {
+      long minRoom = Math.min(voteWindow * 2 / 5, orderWindow / MIN_ORDER_WINDOW_BATCHES);
+      return room < minRoom ? 0 : Math.min(room, Math.max(minVoteWindow, voteWindow / 2));
     }
     // A leader that is short of CPU asks less often than once in an interval.
     double pacedMs =
@@ -144,6 +181,21 @@ public final class Pacer {
     return isBacklogged || nowMs < throttlingEndMs;
   }
 
+  /** Returns whether the leader has a lasting backlog that no fall in throughput explains. */
+  public boolean isOverloaded(long nowMs) {
+    return isBacklogged
+        && nowMs - throttlingStartMs > timing.targetDelayMs()
+        && (reserveShare < SPENT_RESERVE_SHARE
+            || load.getLaneLoad(lane) > RISEN_LOAD_FACTOR * loadBeforeBacklog);
+  }
+
+  /** Returns whether a late certificate has a cause that another leader would meet too. */
+  public boolean isSustainingLoad(long nowMs) {
+    return load.isOverloaded()
+        || nowMs - firstProposalMs < (long) TAKEOVER_TARGET_DELAYS * timing.targetDelayMs()
+        || votes.measureCurrentRate(nowMs) > SUSTAINED_LOAD_SHARE * load.getLaneRate(lane);
+  }
+
   /** Reports whether the last batch limit has left bundles in the queue. */
   public void setBacklogged(boolean hasBacklog, long nowMs) {
     double targetDelays = (double) Math.max(0, nowMs - backlogUpdatedMs) / timing.targetDelayMs();
@@ -152,6 +204,7 @@ public final class Pacer {
     double change =
         targetDelays / (isBacklogged ? -drainTargetDelays : RESERVE_REFILL_TARGET_DELAYS);
     reserveShare = Math.clamp(reserveShare + change, 0, 1);
+    throttlingStartMs = isThrottling(nowMs) ? throttlingStartMs : nowMs;
     loadBeforeBacklog = reserveShare < 1 ? loadBeforeBacklog : load.getPeakLaneLoad(lane);
     isBacklogged = hasBacklog;
     throttlingEndMs = hasBacklog ? nowMs + timing.targetDelayMs() : throttlingEndMs;
@@ -190,8 +243,16 @@ public final class Pacer {
     order.onDelivered(height, load.getMeanLaneRate(), isThrottling(nowMs), nowMs);
   }
 
+  /** The order window keeps its whole reserve at first, or it could not clear a fault's backlog. */
   private double getAssumedOrderRate() {
-    return isLogEmpty ? EMPTY_LOG_ORDER_COST_PER_MS : 0;
+    return Math.max(
+        ORDER_RESERVE_FACTOR * Math.min(2 * reserveShare, 1) * loadBeforeBacklog,
+        isLogEmpty ? EMPTY_LOG_ORDER_COST_PER_MS : 0);
+  }
+
+  /** Returns whether two batches fill the vote window, which saves the votes of more. */
+  private boolean usesLargeBatches() {
+    return isCommitteeLarge && load.isOverloaded();
   }
 
   private double getCostPerMs() {

@@ -24,6 +24,12 @@ final class BundleQueue {
   /** The share of a busy lane for the validators' flows, if each validator uses one of its two. */
   static final double VALIDATOR_SHARE = 0.5;
 
+  /**
+   * A flow of the guaranteed weight keeps this much of its unused share, so that its bursts go
+   * first.
+   */
+  private static final double BURST_COST = 128 << 10;
+
   private final BatchedSequences sequences;
   private final LoadMeter load;
   private final int committeeSize;
@@ -33,6 +39,9 @@ final class BundleQueue {
 
   /** The finish tag of the last bundle that was served, in cost per weight. */
   private double virtualTime;
+
+  /** The finish tag of each flow's last bundle since the queue was empty. */
+  private final Map<FlowId, Double> finishTags = new HashMap<>();
 
   private enum FlowKind {
     MEMBER,
@@ -69,6 +78,7 @@ final class BundleQueue {
 
   void clear() {
     flows.clear();
+    finishTags.clear();
     virtualTime = 0;
   }
 
@@ -126,12 +136,15 @@ final class BundleQueue {
         sequences.addBundle(turn.bundle().getHeader());
         virtualTime = Math.max(virtualTime, turn.finishTag());
         turn.flow().bundles.removeBundle(turn.bundle());
-        turn.flow().startTag = virtualTime;
+        finishTags.put(turn.flow().id, turn.finishTag());
+        turn.flow().startTag = computeStartTag(turn.flow().id);
       }
       scheduleTurn(turn.flow(), validatorWeight, turns);
     }
     flows.values().removeIf(flow -> flow.bundles.isEmpty());
-    virtualTime = flows.isEmpty() ? 0 : virtualTime;
+    if (flows.isEmpty()) {
+      clear();
+    }
     return taken;
   }
 
@@ -167,6 +180,12 @@ final class BundleQueue {
     return Math.max(1, memberWeight) * VALIDATOR_SHARE / (1 - VALIDATOR_SHARE) / committeeSize;
   }
 
+  private double computeStartTag(FlowId id) {
+    return Math.max(
+        finishTags.getOrDefault(id, Double.NEGATIVE_INFINITY),
+        virtualTime - BURST_COST / load.getGuaranteedWeight());
+  }
+
   private Flow getFlow(FlowId id) {
     return flows.computeIfAbsent(
             id,
@@ -176,7 +195,7 @@ final class BundleQueue {
                     id.kind() == FlowKind.MEMBER
                         ? new MemberFlow(sequences)
                         : new ValidatorFlow(sequences),
-                    virtualTime))
+                    computeStartTag(id)))
         .bundles;
   }
 }

@@ -6,6 +6,7 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.message.PeerMessage.CreditGrant;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
@@ -44,6 +45,7 @@ public final class Mempool {
   private final InclusionDeadline inclusionDeadline;
   private final ThroughputWatch throughputWatch;
   private final Deadline nextGapExpiry;
+  private final Deadline nextOverloadNotice;
 
   private Pacer pacer;
   private @Nullable View view;
@@ -71,6 +73,7 @@ public final class Mempool {
         new InclusionDeadline(clock, outbox, epoch.getTiming(), lane, load, counters);
     this.throughputWatch = new ThroughputWatch(clock, epoch, lane, load, counters);
     this.nextGapExpiry = new Deadline(clock);
+    this.nextOverloadNotice = new Deadline(clock);
     this.pacer = createPacer();
     lane.addOrderListener(tip -> onOrdered(tip.batch()));
   }
@@ -160,6 +163,11 @@ public final class Mempool {
     return throughputWatch.pollSlowness(inclusionDeadline.getDemand()) || isOverdue;
   }
 
+  /** See {@link Pacer#isSustainingLoad}. */
+  public boolean isSustainingLoad() {
+    return pacer.isSustainingLoad(clock.getNowMs());
+  }
+
   private void queueBundle(int sender, Route route, VerifiedBundle bundle) {
     int member = bundle.getHeader().stream().member();
     if (route == Route.DEMANDED && lane.getCommittee().contains(sender)) {
@@ -182,6 +190,13 @@ public final class Mempool {
 
   private void onOrdered(ProposalRef tip) {
     pacer.onOrdered(tip.height(), clock.getNowMs());
+    if (pacer.isOverloaded(clock.getNowMs())
+        && nextOverloadNotice.restartIfExpired(epoch.getTiming().targetDelayMs())) {
+      ValidatorSet committee = lane.getCommittee();
+      outbox.multicast(
+          committee.getMembers(),
+          new CreditGrant(committee.getEngine(), CreditGrant.ANY_MEMBER, 0, true));
+    }
     if (nextGapExpiry.restartIfExpired(
         (long) GAP_TARGET_DELAYS * epoch.getTiming().targetDelayMs())) {
       sequences.removeOrdered();

@@ -67,7 +67,7 @@ class BundleQueueTest {
     VerifiedBundle quiet = createBundle(3, 0, 0, LARGE_BYTES);
     offerBundle(quiet);
 
-    assertThat(takeBundles(Cost.computeBundleCost(quiet))).containsExactly(quiet);
+    assertThat(takeBundles(1)).containsExactly(quiet);
   }
 
   @Test
@@ -83,8 +83,7 @@ class BundleQueueTest {
             .toList();
     burst.forEach(this::offerBundle);
 
-    // At most two backlogged members are still due in the current round.
-    assertThat(takeBundles(1 << 20).subList(0, burst.size() + 2)).containsAll(burst);
+    assertThat(takeBundles(1 << 20).subList(0, burst.size())).isEqualTo(burst);
   }
 
   @Test
