@@ -175,24 +175,6 @@ final class LaneSelector {
         : Optional.of(drawBestLane(candidates, current));
   }
 
-  /**
-   * Draws one of the {@code eligible} lanes that has just ordered this replica's bundles within
-   * {@code maxLatencyMs}.
-   */
-  Optional<Lane> findQuickLane(long maxLatencyMs, Predicate<Lane> eligible) {
-    long minSampledMs = clock.getNowMs() - targetDelayMs;
-    List<Lane> candidates =
-        lanes.stream()
-            .filter(eligible)
-            .filter(
-                lane -> sampleTimesMs.getOrDefault(lane.getIndex(), Long.MIN_VALUE) > minSampledMs)
-            .filter(lane -> !isFailing(lane) && getLatencyMs(lane) < maxLatencyMs)
-            .toList();
-    return candidates.isEmpty()
-        ? Optional.empty()
-        : Optional.of(candidates.get(random.nextInt(candidates.size())));
-  }
-
   void recordLatency(int lane, long latencyMs) {
     if (!sampleTimesMs.containsKey(lane)) {
       // One sample may be that of a copy, which another replica had sent long before.

@@ -129,16 +129,6 @@ final class PendingStream {
     return nowMs - unbatched.getFirst().sinceMs();
   }
 
-  /**
-   * Returns for how long {@link #findUnbatchedBundle} has waited for this lane's credit and batch,
-   * or 0.
-   */
-  long getQueuedMs(long nowMs) {
-    return unbatched.isEmpty()
-        ? 0
-        : nowMs - Math.max(assignedMs, unbatched.getFirst().held().acceptedMs());
-  }
-
   /** Returns for how long {@link #findUnbatchedBundle} has been the stream's next. */
   long getUnservedMs(long nowMs) {
     return Math.min(getUnbatchedMs(nowMs), nowMs - lastBatchedMs);

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.mempool.entry;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
@@ -27,9 +26,6 @@ final class StreamRouter {
 
   /** A hedge that displaces no other bundle uses this many times less of the budget. */
   private static final int SPARE_CAPACITY_DISCOUNT = 8;
-
-  /** A stream leaves its queue only for one that is this many times shorter. */
-  private static final int SHORTER_QUEUE_DIVISOR = 3;
 
   /** The time between a stream's moves doubles from a target delay, at most this often. */
   private static final int MAX_MOVE_DOUBLING_COUNT = 5;
@@ -124,11 +120,6 @@ final class StreamRouter {
   int checkStreams(List<PendingStream> streams) {
     selector.rankLanes();
     timer.sampleLanes();
-    long[] queuedMsByLane = new long[lanes.size()];
-    for (PendingStream stream : streams) {
-      queuedMsByLane[stream.getLane()] =
-          Math.max(queuedMsByLane[stream.getLane()], stream.getQueuedMs(clock.getNowMs()));
-    }
     int hedgeCount = 0;
     for (PendingStream stream : streams) {
       Lane lane = lanes.get(stream.getLane());
@@ -136,7 +127,7 @@ final class StreamRouter {
         assignStream(stream);
       } else if (stream.isDraining() && stream.getSentCost() == 0) {
         assignLane(stream, lanes.get(stream.getNextLane()));
-      } else if (tryHedge(stream, lane) || tryLeaveQueue(stream, lane, queuedMsByLane)) {
+      } else if (tryHedge(stream, lane)) {
         hedgeCount++;
       } else if (!stream.isDraining()
           && lane.getLeader() != outbox.getSelf()
@@ -186,30 +177,6 @@ final class StreamRouter {
     }
     stream.recordHedge();
     assignLane(stream, nextLane);
-    return true;
-  }
-
-  /**
-   * Hedges a stream that waits for credit while another lane serves this replica promptly. Draining
-   * a slow lane would take seconds.
-   */
-  private boolean tryLeaveQueue(PendingStream stream, Lane lane, long[] queuedMsByLane) {
-    long queuedMs = progress.limitToRunningMs(stream.getQueuedMs(clock.getNowMs()));
-    if (queuedMs < timing.creditWindowMs()
-        || lane.getLeader() == outbox.getSelf()
-        || stream.getCost() == stream.getSentCost()) {
-      return false;
-    }
-    Optional<Lane> quickLane =
-        selector.findQuickLane(
-            queuedMs + load.getOrderDelayMs(),
-            other ->
-                !sender.isThrottled(other, stream.getId().member())
-                    && SHORTER_QUEUE_DIVISOR * queuedMsByLane[other.getIndex()] < queuedMs);
-    if (quickLane.isEmpty() || !tryChargeHedge(stream, quickLane.get())) {
-      return false;
-    }
-    assignLane(stream, quickLane.get());
     return true;
   }
 
