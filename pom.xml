@@ -603,7 +603,7 @@
       </build>
     </profile>
 
-    <!-- Adds the sources and Javadoc jars that a Maven repository expects; see docs/clients.md. -->
+    <!-- Adds the sources and Javadoc jars that a Maven repository expects; see docs/reference/clients.md. -->
     <profile>
       <id>release</id>
       <build>

@@ -33,7 +33,7 @@ Replay, the scrub, repairs and all reads worked on archived segments without a c
 
 ## Measured
 
-The figures are in [docs/archive.md](../docs/archive.md#performance) and [docs/audit.md](../docs/audit.md#performance).
+The figures are in [docs/reference/archive.md](../docs/reference/archive.md#performance) and [docs/reference/audit.md](../docs/reference/audit.md#performance).
 The first audit of the long run failed, correctly: the data directory had been copied with hard links, so its
 `synced` file had moved on to a segment that the copy lacked.
 

@@ -5,8 +5,8 @@
 A lying replica can keep a signed bundle for ever, and order it when its stream reaches its sequences. Three mechanisms dealt with that, each in part.
 
 - A new gateway writer occupied every sequence that a predecessor might have signed: 65,528 fillers, two claims on each stream and an announcement.
-- A plan revoked gateways' bundles through their writer id, but no other client's. That was [bug 332](bug-332-plan-revives-losing-bundle.md).
-- The writer watched three clocks for a pause ([bug 225](bug-225-paused-writer-misses-plan.md)).
+- A plan revoked gateways' bundles through their writer id, but no other client's. That was [bug 332](bugs/bug-332-plan-revives-losing-bundle.md).
+- The writer watched three clocks for a pause ([bug 225](bugs/bug-225-paused-writer-misses-plan.md)).
 
 ## Format
 

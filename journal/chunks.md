@@ -38,7 +38,7 @@ verification; that was not measured. Busy lanes do not chunk the SDK's ordinary 
 ## Slow links
 
 Any speed low enough for the tests on 2 Mbit/s would let one liar stall a lane for 12 s. A parameter would bring back the halt of
-[bug 196](bug-196-large-batch-loops-leaders.md) whenever it is set too high. So the speed is fixed at 1 MB/s, and halves with each view that ends during a slower transfer.
+[bug 196](bugs/bug-196-large-batch-loops-leaders.md) whenever it is set too high. So the speed is fixed at 1 MB/s, and halves with each view that ends during a slower transfer.
 
 What went wrong on the way, with two instructions of 1 MB on 7 Mbit/s:
 

@@ -55,7 +55,7 @@ then abandoned could never be extended. That needs a change of the view change, 
 - A leader now omits its announcement if the next block carries the certificate. After an epoch's boundary there is no next block, so the others learned of the commit only by timeout. `DiscardedLogTest` showed it.
 - A voter used to skip a proposal that was already certified. With collectors, liars could vote only there, and leave the leader without a quorum. A voter now answers the newest proposal anyway.
 - Each certificate released an empty block while any instruction was in flight, even if it committed nothing.
-- A block's `justify` is still verified although a collector has certified the same statement, because its signers are evidence. Looking for such readers found [bug 571](bug-571-forged-ancestor-certificate.md). A lane skips that check.
+- A block's `justify` is still verified although a collector has certified the same statement, because its signers are evidence. Looking for such readers found [bug 571](bugs/bug-571-forged-ancestor-certificate.md). A lane skips that check.
 - Hashing the state every fourth block doubled the cost of execution at the new rate. Large blocks now share a summary.
 - Raising the permitted lag of execution from 64 to 160 blocks failed `SparseStatesTest`, so it stayed at 64, which had become 2 to 3 s. No number of blocks suits both rates, so the leader now also measures that lag in the log's time, and allows 6.4 s again. The other limits that count blocks are unchanged.
 

@@ -2,7 +2,7 @@
 
 **Problem.** Split 300 members into committees so that no leader sends the whole log to everyone,
 while up to 99 members lie. Everything below is calculated. No layout was benchmarked against another.
-The full tables and the sources are in `docs/committee-sizing.md`.
+The full tables and the sources are in `docs/internals/committee-sizing.md`.
 
 ## Who certifies the order
 

@@ -5,7 +5,7 @@
 Five times the capacity of 20 Mbit/s links cut goodput to 1,700 to 2,600 of about 3,900 instructions/s, deposed 10 to 20 correct leaders, and left
 over 100,000 instructions unsaved ([baseline](stress-baseline.md)). Nobody was told how much to send, so entry replicas inferred load from lateness. Each
 accusation had gained an excuse, and each excuse another watch. [Consolidating those rules](flow-control.md) had not helped, so the module was rewritten.
-[lanes.md](../docs/lanes.md) describes the result.
+[lanes.md](../docs/internals/lanes.md) describes the result.
 
 Unless a figure says "real", it is one or two runs of the load simulator. Nearly equal code differed by a tenth, and the engine, the relay and the client
 changed during this work, so only figures in one row compare.
@@ -70,7 +70,7 @@ The host withheld 123 CPU seconds during the runs of the links and disks with se
 
 ## Open
 
-- [Bug 530](bug-530-overload-margins.md): three simulated overloads narrowly miss their targets.
-- A leader that served only demands was not replaced, until [bug 643](bug-643-leader-serves-only-demands.md) was fixed.
+- [Bug 530](bugs/bug-530-overload-margins.md): three simulated overloads narrowly miss their targets.
+- A leader that served only demands was not replaced, until [bug 643](bugs/bug-643-leader-serves-only-demands.md) was fixed.
 - A saturated leader's round is close to the view timer, so a sudden loss of a third of its upload still deposes it.
 - A lane that throttles a backlog on all lanes is not balanced by age: a busy member's stream on the slowest lane drains last.

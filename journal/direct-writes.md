@@ -42,7 +42,7 @@ of the appends, or unsynced bytes in the padding would survive.
 
 ## Result
 
-[docs/storage.md](../docs/storage.md#performance) has the store's own figures: 20-35% less CPU time,
+[docs/internals/storage.md](../docs/internals/storage.md#performance) has the store's own figures: 20-35% less CPU time,
 except against one buffered run at 100 stores that met a quiet moment. Sync p99 improves at 400 MB/s and at
 300 stores, and is within the noise elsewhere. In a real replica at 120,000 instructions/s on 2 cores
 (`bench ingest`, three alternating runs of 10 s), microseconds per instruction:

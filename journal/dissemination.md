@@ -6,7 +6,7 @@ is most of the machine, so who sends each copy decides both the latency and whet
 ## Method
 
 Figures are **simulated** unless they say otherwise: the scenario of
-[`simulate load`](../docs/simulator.md#full-load), with 300 members, 12 committees, 48 MB/s and
+[`simulate load`](../docs/internals/simulator.md#full-load), with 300 members, 12 committees, 48 MB/s and
 `networks/continental.json`. Each is one run of seed 1, which measures 3 to 14 s. Variants that have no option were
 local edits. Runs of nearly equal code differed by about 20 ms at p50, 100 ms at p99, and 700 ms at p99 after a fault.
 The runs span several commits, so a row that compares old with new says when other changes are included.
@@ -55,7 +55,7 @@ relieves the leader, which is not the limit, and adds at least 47% to every repl
 
 With few lanes a leader has more bytes and more hubs, and the busiest machine saturates while the median idles. Twenty
 lanes are a little faster than twelve, because batches are smaller. Twelve stay: small committees are
-[corrupted far more often](../docs/committee-sizing.md), and each lane adds a pairing to every block, which the model
+[corrupted far more often](../docs/internals/committee-sizing.md), and each lane adds a pairing to every block, which the model
 does not charge.
 
 With 1,000 members only 40 × 25 was run, for 2 s: p50 1,380 ms and p99 2,087 ms, with the median machine 75% busy. Its
@@ -93,7 +93,7 @@ The first roster (`1b8f56f`) took the three latest voters off the relay for one 
 - With eight members of 25 dead, every certificate needs every vote, so nobody is ever late. The order then needs 200
   of 204 replicas, and the slowest machines set the rate while the median one is 68% busy.
 
-Members now report their CPU load, and the roster has [weights](../docs/lanes.md). With machines that
+Members now report their CPU load, and the roster has [weights](../docs/internals/lanes.md). With machines that
 differ twofold (`--spread-percent 33`), after 12 s of warm-up:
 
 | | No fault: p50, p99 | Rosters/s | 96 dead: p50, p99 | p99 of its tenth second |

@@ -3,7 +3,7 @@
 ## Problem
 
 Four followers on each replica raised the submitters' p99 from 0.7 s to [8 to 14 s](stress-baseline.md). The API counted calls and not bytes. Backfill had a rate that was
-derived from a fixed 128 MiB/s, whatever the link. [The manual](../docs/egress.md) describes the result.
+derived from a fixed 128 MiB/s, whatever the link. [The manual](../docs/internals/egress.md) describes the result.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # Every start is possibly stale
 
 **Problem.** A disk that matched its mark voted once one committee had answered, even where its nonce was about to commit. Each rollback that slipped through had
-gained its own rule, and ten mechanisms decided whether a replica may sign. Bugs 2, 133, 283, 310, 335 and 342 were open. [The manual](../docs/recovery.md) has today's rules and the proof.
+gained its own rule, and ten mechanisms decided whether a replica may sign. Bugs 2, 133, 283, 310, 335 and 342 were open. [The manual](../docs/reference/recovery.md) has today's rules and the proof.
 
 ## The checker was blind
 

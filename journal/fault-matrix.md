@@ -1,6 +1,6 @@
 # Fault matrix on real processes
 
-The current figures and the method are in [fault results](../docs/fault-results.md). This entry has the
+The current figures and the method are in [fault results](../docs/reference/fault-results.md). This entry has the
 earlier runs, the diagnoses, and what went wrong in the measuring.
 
 ## Earlier runs at 100 members

@@ -1,6 +1,6 @@
 # Runs on 120 machines during the redesign
 
-The method and the current figures are in [fault results](../docs/fault-results.md). These earlier runs steered the work.
+The method and the current figures are in [fault results](../docs/reference/fault-results.md). These earlier runs steered the work.
 Each cell is the worst second's p99 of one run, and the honest leaders deposed, of lanes + of tier 2. The two runs had
 different machines and a different order of faults.
 
@@ -52,7 +52,7 @@ deposed none. All six were within 2 s again after at most 7 s.
 ## Overload on real machines
 
 On 120 machines without a cap, 420,000/s gave a goodput of about 390,000/s, and small members a p99 of 1.5 s (`cbc700e8`, 10 s).
-With [every disk or every link capped](../docs/fault-results.md#overload), the simulator's result did not carry over. The capped disks
+With [every disk or every link capped](../docs/reference/fault-results.md#overload), the simulator's result did not carry over. The capped disks
 had 33 leader changes at twice the capacity, and the capped links 3 at twice and 17 at five times. Clients' uploads share the capped
 link with relayed batches, which is the first thing to examine. The capacity under each cap was estimated from its bytes, not measured.
 The rates are those of the replicas' logs. `saved_per_s` was as low as 5,000, because it leaves out the backlog of the warm-up. One shard of the

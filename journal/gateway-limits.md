@@ -14,7 +14,7 @@ A caller can already exclude the case: a payment whose `expires_at` lies within 
 
 ## A revoked key decrypts earlier messages
 
-See [bug 17](bug-17-stale-encryption-keys.md#what-cannot-be-fixed).
+See [bug 17](bugs/bug-17-stale-encryption-keys.md#what-cannot-be-fixed).
 
 ## The SDK can write a gateway's streams
 

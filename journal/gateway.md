@@ -108,7 +108,7 @@ Single runs on a shared machine, so only the large steps are reliable.
 | Answer before the table write, send full bundles at once, 16 MiB write buffers (together; skip-list search was 31% of the writer thread) | 602 against 564 ms |
 | Three rounds at normal priority for the replicas and the generator, load average 34 to 56 | gRPC added 81, 273 and 21 ms. HTTP added 173 and 98 ms, and in the other round the gateway ran out of heap |
 
-The current figures are in [docs/gateway.md](../docs/gateway.md#performance), with the whole benchmark at raised priority. One of
+The current figures are in [docs/reference/gateway.md](../docs/reference/gateway.md#performance), with the whole benchmark at raised priority. One of
 those six runs added 222 ms to p99, and was not profiled. It was the first full-rate run on its lab, as was the slowest
 SDK run. A cold gateway had p99 456 ms at raised priority; an earlier version had 8.7 s at normal priority.
 

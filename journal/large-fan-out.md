@@ -43,7 +43,7 @@ its warm-up run had not started, and collapsed. The next, at 120,000/s on that c
 - **Recovery.** Once the busiest member's client sees a stall, it shrinks its window and moves to replicas that are not
   exempt from relaying. In both 120,000/s runs that fell behind, it stayed behind until the load ended. We inferred
   this from its own replica's upload, and did not confirm it.
-- The price of the longer timeouts is paid against liars: see `docs/fault-results.md`.
+- The price of the longer timeouts is paid against liars: see `docs/reference/fault-results.md`.
 
 ## Hubs
 

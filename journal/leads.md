@@ -14,15 +14,15 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 | Two committees with damaged disks | Held |
 | Backfill of long idle ranges | Ranges of 600 blocks, with kills, held |
 | Damage in an adopted archive | Three damaged bytes were repaired. False positions were not tried |
-| `audit --data` on a hole that was just repaired | It fails, as docs/audit.md allows until the next index checkpoint. It was not run again after one |
+| `audit --data` on a hole that was just repaired | It fails, as docs/reference/audit.md allows until the next index checkpoint. It was not run again after one |
 | No boundary in an epoch's first 16 blocks | Only read; it is documented |
 | The systemd unit and the alerts | `systemd-analyze verify` and `promtool` pass. The unit was not run, and no alert was fired |
 
 ## Read, but not tried
 
 - A replica that a recovery plan names, and that freezes before it has recovered, keeps the plan's permission to sign and to skip the second nonce. If it is replaced and then wakes, it may count as a liar.
-- A frozen process appends a few safety records before it finds its [mark taken over](bug-233-two-processes-share-mark.md). If its successor on a copy had made even fewer changes, the earlier directory would pass the next start's check.
-- A damaged survivor could report a lock below its blocks to a recovery plan. That became [bug 360](bug-333-plan-ignores-offline-replica.md).
+- A frozen process appends a few safety records before it finds its [mark taken over](bugs/bug-233-two-processes-share-mark.md). If its successor on a copy had made even fewer changes, the earlier directory would pass the next start's check.
+- A damaged survivor could report a lock below its blocks to a recovery plan. That became [bug 360](bugs/bug-333-plan-ignores-offline-replica.md).
 
 ## Seen, but not traced
 
@@ -31,5 +31,5 @@ Independent model testers tried these on real processes, on commit `2de0d0ab`. T
 ## Seen once, without a control
 
 - After several archive losses and repairs of an upgraded replica, its backfill restored only about one block a second. It stayed unready.
-- After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they are a quorum: the draft resumed from block 0, named the missing survivor and warned. Signed regardless, it discarded a saved payment (one run). That became [bug 333](bug-333-plan-ignores-offline-replica.md).
+- After three of five disks were emptied and both survivors had changed their hosts, `recovery propose` reached only the empty replicas. With four members they are a quorum: the draft resumed from block 0, named the missing survivor and warned. Signed regardless, it discarded a saved payment (one run). That became [bug 333](bugs/bug-333-plan-ignores-offline-replica.md).
 

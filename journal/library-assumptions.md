@@ -67,7 +67,7 @@ grpc-java 5966d30 and Netty 5d67df6 (4.2.23), because their source jars were not
 
 | Assumption | Source | Verdict |
 |---|---|---|
-| A channel to a bad host fails its calls | `Grpc.authorityFromHostAndPort` throws for a host that a URI cannot have, such as `bank_1` | **Fixed.** `BoundaryFetcher`, which replicas run against any member, did not catch it, and `keygen` accepted such a client address. The SDK and gateways followed with [bug 44](bug-44-underscore-host.md) |
+| A channel to a bad host fails its calls | `Grpc.authorityFromHostAndPort` throws for a host that a URI cannot have, such as `bank_1` | **Fixed.** `BoundaryFetcher`, which replicas run against any member, did not catch it, and `keygen` accepted such a client address. The SDK and gateways followed with [bug 44](bugs/bug-44-underscore-host.md) |
 | The call quota bounds the submit thread's queue | `ServerCalls`: a cancellation frees the quota at once | **Fixed.** Since a member over its budget waits, the requests of its cancelled calls stayed queued |
 | A malformed request costs no log space | Observed in `SubmitApiTest`'s run: gRPC logs a stack trace for each. `GetBoundaries` needs no token | **Fixed** by `GrpcLogHandler` |
 | Delayed tasks end with their executor | `ScheduledThreadPoolExecutor` runs them after `shutdown` | **Fixed.** A peer in debt could delay a stop by 5 s |
@@ -77,7 +77,7 @@ grpc-java 5966d30 and Netty 5d67df6 (4.2.23), because their source jars were not
 | A unary `onNext` after a cancellation does not throw | `ServerCalls` | Holds, so `PeerService` needs no cancel handler |
 | `halfClose` and `sendMessage` throw after `cancel` | `ClientCallImpl` | Holds. The failover forgets a failed call |
 | `RESOURCE_EXHAUSTED` from a gateway's writer means overload | `MessageDeframer` also uses it for a message over the limit | Holds: a request has about 4 MiB at most, of 8 allowed, and a response 1,000 short rows |
-| A server bounds its connections | `NettyServerBuilder`: by default neither idle time nor calls are limited | Holds for replicas, by `ClientConnections`. Holds for a gateway's ports since [bug 53](bug-53-gateway-grpc-memory.md) |
+| A server bounds its connections | `NettyServerBuilder`: by default neither idle time nor calls are limited | Holds for replicas, by `ClientConnections`. Holds for a gateway's ports since [bug 53](bugs/bug-53-gateway-grpc-memory.md) |
 
 ## File system
 
@@ -106,7 +106,7 @@ A second model read the code that is new since `95965c7`. Sources: JDK 25.0.3's 
 | A missing high-water mark does not exist | `Files.exists` is also false after any other error | **Fixed.** An unreadable mark let a directory from before the first mark be adopted again |
 | A token file that exists is durable | `fsync(2)`: not until its directory is synced | **Fixed, without a test.** After a kill between the link and that sync, the next run sent under a token that a power cut could lose |
 | Only the appender opens the epoch chain while it is locked | `FileLock`: closing any channel may release it | **Fixed, without a test.** A reader in the same process could release it |
-| Without a recorded creation time, the JDK reports the modification time | `UnixFileAttributes.creationTime` | Holds. The mark's identity is then only its inode, which `docs/recovery.md` now states |
+| Without a recorded creation time, the JDK reports the modification time | `UnixFileAttributes.creationTime` | Holds. The mark's identity is then only its inode, which `docs/reference/recovery.md` now states |
 | A file key is the device and inode | `UnixFileKey.equals` | Holds. The guarded segment and the lock stay open, so neither inode is reused |
 | An atomic move replaces its target | `UnixFileSystem.move` calls `rename` | Holds. The mark, an archived segment and a restored segment are each synced before it |
 | A link never replaces a file | `link(2)` | Holds, so one of two concurrent runs stores its token |

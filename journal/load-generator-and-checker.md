@@ -27,7 +27,7 @@ which merge by OR. `RunStatisticsTest` shows that a merged result equals that of
 
 "More than f faulty replicas" is the wrong test for an exemption: the promise is per committee, and
 a paused committee is within f of the membership. Exempting every fault would hide a slow leader
-change. The rule in `docs/benchmarking.md` exempts only time in which a committee lacks its quorum,
+change. The rule in `docs/reference/benchmarking.md` exempts only time in which a committee lacks its quorum,
 or the client itself is isolated. It starts from the scheduled time, so overload violates P4 too.
 
 ## What the generator sustains

@@ -24,7 +24,7 @@ Against `withhold_data`, the same log showed avoidable waits in repair:
 |---|---|---|---|
 | Before (6 s of warm-up) | 290 to 340 | 11,431, 11,223 | 2,213, 1,990 |
 | Those waits removed, and validators subscribe to nearby validators (`87d43210`) | | 11,327 | |
-| The same, and a new view starts with a full [reserve](../docs/lanes.md#flow-control) | 240 to 340 | 4,107 | 1,721 |
+| The same, and a new view starts with a full [reserve](../docs/internals/lanes.md#flow-control) | 240 to 340 | 4,107 | 1,721 |
 | Validators subscribe to the leader, and distrust a late parent for a growing time (`f5f60c08`) | | 6,251 | |
 | The same with the reserve | 80 to 140 | 4,411 | 1,696 |
 | The same, with a fixed time | | 2,509 | 1,593 |

@@ -20,7 +20,7 @@ The scan stays, for history from before protocol version 4 and as the released `
 
 ## Measurements
 
-[docs/feeds.md](../docs/feeds.md#cost) has the conditions. A feed takes 1.45 times the member's share if half of its payments are outgoing, whose bundles need no inner paths, and 1.63 times if all are incoming.
+[docs/reference/feeds.md](../docs/reference/feeds.md#cost) has the conditions. A feed takes 1.45 times the member's share if half of its payments are outgoing, whose bundles need no inner paths, and 1.63 times if all are incoming.
 Following live adds 0.1 to 0.2 points, for the certificate and paths of each page. The estimate beforehand was 1.45 to 1.7 times.
 
 The time fell by less than the bytes: 4 to 12 times, against 60. The replica still reads and checksums each whole batch that has a payment, and hashes each such bundle. For a member that is paid in most batches,
@@ -33,4 +33,4 @@ A plain replica, one with 584 MB in a directory archive, and an observer returne
 ## What went wrong
 
 - The first page had limits on bytes only. On S3, 32 MiB of small batches are thousands of requests, so no page would have arrived within a timeout. Reads now also end after 250 ms. This was found by reasoning, and not run on S3.
-- Counting executed instructions for a hook's position was fragile: [bug 740](bug-740-hook-position.md).
+- Counting executed instructions for a hook's position was fragile: [bug 740](bugs/bug-740-hook-position.md).

@@ -76,7 +76,7 @@ What was wrong:
 
 ## Result
 
-[docs/ledger.md](../docs/ledger.md#cost) has the final figures. **The mix meets its goal, and the plain transfer does not.** The two builds ran at the same time, and exchanged CPUs in each of three rounds.
+[docs/reference/ledger.md](../docs/reference/ledger.md#cost) has the final figures. **The mix meets its goal, and the plain transfer does not.** The two builds ran at the same time, and exchanged CPUs in each of three rounds.
 
 | Plain transfers | Release 0.3.0 | Now | Ratio of medians |
 |---|---|---|---|

@@ -1,11 +1,11 @@
 # Fuzzing running replicas
 
-**Problem.** One forged message stopped every replica ([bug 330](bug-330-forged-term-notice.md)), although a liar already flooded the simulator with every message type.
+**Problem.** One forged message stopped every replica ([bug 330](bugs/bug-330-forged-term-notice.md)), although a liar already flooded the simulator with every message type.
 Catching every exception was no option, since a replica with a broken invariant must stop signing.
 
 **Why the flood missed it.** Its numbers never had the seed's 48-bit prefix, and its runs had no recovery plan from which to copy one. It also ran only against healthy replicas, which read no answers to sync requests.
 
-**Design.** [model.md](../docs/model.md#fuzzers) describes the two tests. These were the choices.
+**Design.** [model.md](../docs/internals/model.md#fuzzers) describes the two tests. These were the choices.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -21,4 +21,4 @@ Catching every exception was no option, since a replica with a broken invariant 
 
 **Result.** Without the fix of bug 330, 5 of the 15 seeds with a recovery plan failed, at `NextEpoch.getTerm`, in the check of accessors. With that check off, 100 such seeds did not
 stop a replica: the message needs three fields right at once. The check of accessors is therefore what finds this kind, and a fault that needs several exact fields and no accessor can still escape.
-In its final form, all 4 of its 20 default seeds with a plan fail without that fix. It has found no other exception, but one broken signing rule, [bug 410](bug-410-commit-vote-above-last-vote.md).
+In its final form, all 4 of its 20 default seeds with a plan fail without that fix. It has found no other exception, but one broken signing rule, [bug 410](bugs/bug-410-commit-vote-above-last-vote.md).

@@ -1,6 +1,6 @@
 # Model checking the engine
 
-The arguments for the relaxed chain rule and for recovery by nonce in `docs/protocol.md` are a paragraph
+The arguments for the relaxed chain rule and for recovery by nonce in `docs/internals/protocol.md` are a paragraph
 each, so they needed a mechanical check.
 
 ## Getting the search to end

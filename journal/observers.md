@@ -34,7 +34,7 @@ certificate from that proposal, so governance now removes such an observer. And 
 
 ## Numbers
 
-docs/observers.md has the runs. The median p99 with as many observers as voters was 1.07 times that without. A promotion took 2.9 to 4.8 s, which misses the aim of 2 s. In one run on a busy machine
+docs/guides/observers.md has the runs. The median p99 with as many observers as voters was 1.07 times that without. A promotion took 2.9 to 4.8 s, which misses the aim of 2 s. In one run on a busy machine
 the command submitted its record 2.5 s after its start, and the site voted 0.4 s later. Those runs applied their faults outside `bench`, so `check history` did not know that the isolated member's clients were cut off too, and reported P4 for them. The script now uses a fault schedule.
 
 ## Costs that remain

@@ -13,7 +13,7 @@ clients shared 6 cores of a 32-vCPU guest on which other clusters ran, so the ti
   other bytes, two clients racing for one identifier, a client that closes with bundles in flight and
   resumes, a reader that changes replica on every read, a follower, balances and outcomes.
 - A throwaway Python checker, sharing no code with the product, compared all answers with the 12 log
-  dumps and with its own replay of the ledger. It verified receipts from `docs/formats.md`, except for
+  dumps and with its own replay of the ledger. It verified receipts from `docs/reference/formats.md`, except for
   the BLS pairing, which only `tierlog verify` checked. It detected all of 17 altered records. It times
   P4 from the end of any isolation or fault on several members, so `check history` is stricter there.
 
@@ -295,7 +295,7 @@ On `f6134cb`, one lost block left replicas without up to 745 blocks that a peer 
 replaced all 8 disks and read back 9,041 later entries. On `4633b25` the same scenario failed. Two rounds of `corrupt_disk all` made
 replicas rebuild their indexes, and after three wiped disks only one had kept them. A span start needs more than `f`, so the other seven
 stayed without 689 to 809 blocks. The script then wiped every disk in turn although the gaps had not closed, which destroyed the last copy:
-the final read failed, and 124 retries of old instructions got no answer. The docs [state this limit](../docs/catch-up.md#blocks-that-no-peer-has).
+the final read failed, and 124 retries of old instructions got no answer. The docs [state this limit](../docs/internals/catch-up.md#blocks-that-no-peer-has).
 
 The checker was corrected three times. The first two exemptions date from the trials.
 

@@ -45,18 +45,18 @@ The [testers' checker](promise-check.md) found no violation in two runs of 8 rep
 | Build | Lies | Faults and lies drawn | Log entries | All requests answered after the faults, by round |
 |---|---|---|---|---|
 | `a0fda07a` | One liar: delayed proposals, invalid certificates, a twin, demands for a leader change, withheld data | 54 | 164,190 | 5.0, 3.6, 4.5 and 5.9 s |
-| `e6cab13a` with the [reverted fix of bug 770](bug-770-censored-stream-in-overload.md) | Two liars: floods, false replies | 39, with a recovery plan | 165,374 | 2.0, 1.7 and 1.8 s |
+| `e6cab13a` with the [reverted fix of bug 770](bugs/bug-770-censored-stream-in-overload.md) | Two liars: floods, false replies | 39, with a recovery plan | 165,374 | 2.0, 1.7 and 1.8 s |
 
 Neither run drew equivocation or censorship.
 
 ## A new disk under a jar
 
-The jar kept its settings in a static and an instance field, as in [bug 660](bug-660-shared-application-factory.md). At 500 instructions/s, its settings changed three times and it was upgraded once.
+The jar kept its settings in a static and an instance field, as in [bug 660](bugs/bug-660-shared-application-factory.md). At 500 instructions/s, its settings changed three times and it was upgraded once.
 Two disks were wiped, and one of those replicas was killed during its backfill. A learner then joined, and was promoted while another member was down.
 The tables and the number of events matched all 70,140 receipts, and the three new disks passed their audits.
 
 ## Found by reading
 
-- Bugs [770](bug-770-censored-stream-in-overload.md) and [771](bug-771-pruned-bundle-stays-queued.md). Nothing was found in revocation or in learners.
+- Bugs [770](bugs/bug-770-censored-stream-in-overload.md) and [771](bugs/bug-771-pruned-bundle-stays-queued.md). Nothing was found in revocation or in learners.
 - The egress scheduler counts turns and not bytes. By calculation, a follower on a link of 20 Mbit/s gets 50 KB for each answer of 2 to 8 MiB to another member.
 - With saturated CPUs, the replicas estimated loopback's capacity at 2 to 12 MB/s, in one sample during the first recorded run.

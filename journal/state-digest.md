@@ -24,7 +24,7 @@ Rejected by reasoning, not measured:
 
 ## Page size
 
-`ExecutionBenchmark` (method and hardware in docs/ledger.md), with `BalancePage.MAX_ACCOUNTS` changed.
+`ExecutionBenchmark` (method and hardware in docs/reference/ledger.md), with `BalancePage.MAX_ACCOUNTS` changed.
 Nanoseconds of CPU for each transfer, lowest and highest of three runs. The variants of one series ran at
 the same time, on a busy machine.
 

@@ -1,7 +1,7 @@
 # The baseline of `bench stress`
 
 Flow control and failover are to be redesigned, and the evidence against release 0.3.0 came from one-off scripts with
-one run each. [`bench stress`](../docs/stress.md) makes those conditions one command. Commit `0975f69a` is the
+one run each. [`bench stress`](../docs/reference/stress.md) makes those conditions one command. Commit `0975f69a` is the
 release (`2df30fc`) with only that command added, and a counter of failovers in the SDK. Compare later builds with it.
 
 ## Design

@@ -4,7 +4,7 @@ Each argument gives two runs that some party cannot tell apart, and in which it 
 
 ## A rollback without a trace
 
-[Bug 2](bug-02-superseded-disks.md#what-cannot-be-fixed) has the two runs. Only state outside the snapshot helps, such as a hardware counter, which a virtual machine's snapshot may include too.
+[Bug 2](bugs/bug-02-superseded-disks.md#what-cannot-be-fixed) has the two runs. Only state outside the snapshot helps, such as a hardware counter, which a virtual machine's snapshot may include too.
 
 ## A halt, and a plan, after more than f lost disks
 

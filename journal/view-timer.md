@@ -42,7 +42,7 @@ happened in about one simulated run of three, through the model's rare long paus
 - **The transfer extension had a second job.** Without it, entry replicas sent a 1 MB bundle to each new leader, five times in 4 s, and links of
   7 Mbit/s never drained. We first blamed the chunks. A lane whose transfers have proved slow now gets no bundle until a batch of its new leader has arrived.
 - **The first assertion found a bug** in every run with twins: the rollback check raised the stored view before the voter had entered it (bug 521).
-- **Leaders just inside the timer** [shrink the order window](bug-560-delay-shrinks-order-window.md).
+- **Leaders just inside the timer** [shrink the order window](bugs/bug-560-delay-shrinks-order-window.md).
 
 ## At scale
 

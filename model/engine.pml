@@ -1,6 +1,6 @@
 /*
  * The safety rules, view change and restart of one agreement engine, for four validators of which
- * one is Byzantine. docs/model.md lists the abstractions and the results; model/check runs it.
+ * one is Byzantine. docs/internals/model.md lists the abstractions and the results; model/check runs it.
  *
  * There are no messages and no leaders. A released signature is known to everybody for ever, the
  * Byzantine validator has signed everything, and a validator may take any step that its rules

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures a gateway on 4 cores at 30,000 payments/s, in front of a new lab; see docs/gateway.md.
+# Measures a gateway on 4 cores at 30,000 payments/s, in front of a new lab; see docs/reference/gateway.md.
 #
 #   JAVA_HOME=JDK tierlog-gateway/benchmark.sh MODE...    each MODE is sdk, grpc or http
 #

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Sends a pacs.008 of 100,000 transactions to a member's writer, kills that gateway once it has
 # saved 30,000, and sends the file again to the standby. It then checks the pacs.002 against both
-# banks' statements; see docs/iso20022.md.
+# banks' statements; see docs/reference/iso20022.md.
 #
 #   JAVA_HOME=JDK tierlog-gateway/file-benchmark.sh
 set -euo pipefail

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the figures of docs/observers.md in a temporary lab. It needs jq.
+# Measures the figures of docs/guides/observers.md in a temporary lab. It needs jq.
 #
 #   benchmark-observers.sh latency OBSERVER_COUNT   the submitters' latency with 8 voters
 #   benchmark-observers.sh promotion                the time of 'observer promote' after each fault

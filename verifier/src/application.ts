@@ -1,4 +1,4 @@
-// The section "Applications" of docs/formats.md: which one executed an index, and its outcome names.
+// The section "Applications" of docs/reference/formats.md: which one executed an index, and its outcome names.
 
 import { check, Decoder, encodeExtension, encodeList, encodeString, parseHex } from "./encoding.js";
 import { findPage, readStateProof, STEM_OFFSET } from "./state.js";

@@ -1,4 +1,4 @@
-// Order certificates and saved checkpoints of docs/formats.md.
+// Order certificates and saved checkpoints of docs/reference/formats.md.
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";

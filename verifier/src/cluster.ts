@@ -1,4 +1,4 @@
-// The genesis, governance and committees of docs/formats.md.
+// The genesis, governance and committees of docs/reference/formats.md.
 
 import { type Application, encodeApplication, readApplication } from "./application.js";
 import {

@@ -1,4 +1,4 @@
-// The canonical encoding and the domains of docs/formats.md.
+// The canonical encoding and the domains of docs/reference/formats.md.
 
 import { createHash } from "node:crypto";
 

@@ -1,4 +1,4 @@
-// Entries proofs of docs/formats.md: from any set of instructions to a checkpoint's log root.
+// Entries proofs of docs/reference/formats.md: from any set of instructions to a checkpoint's log root.
 
 import { check, computeSha256, Decoder } from "./encoding.js";
 import { createEntry, INSTRUCTION_LEAF, type LogEntry, RUN_LEAF, readRun } from "./proof.js";

@@ -1,4 +1,4 @@
-// The section "Events" of docs/formats.md: from a member's events to an application digest.
+// The section "Events" of docs/reference/formats.md: from a member's events to an application digest.
 
 import { check, computeSha256, Decoder, encodeInt32 } from "./encoding.js";
 import { foldRange, readPath } from "./proof.js";

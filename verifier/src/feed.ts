@@ -1,4 +1,4 @@
-// The section "Feed page file" of docs/formats.md.
+// The section "Feed page file" of docs/reference/formats.md.
 
 import { findFirstJarIndex, isLedgerIndex } from "./application.js";
 import { readOrderCertificate, verifyOrder } from "./certificate.js";

@@ -1,4 +1,4 @@
-// The instructions of docs/ledger.md.
+// The instructions of docs/reference/ledger.md.
 
 const TRANSFER_HEADER_BYTES = 25;
 const EXPIRING_HEADER_BYTES = 41;

@@ -1,4 +1,4 @@
-// Outcome proofs of docs/formats.md: from an outcome to a checkpoint's state digest.
+// Outcome proofs of docs/reference/formats.md: from an outcome to a checkpoint's state digest.
 
 import { verifyOutcomeNames } from "./application.js";
 import { readOrderCertificate, readProposalRef } from "./certificate.js";
@@ -7,7 +7,7 @@ import { foldPath, readPath } from "./proof.js";
 
 const OUTCOMES_LEAF = Buffer.of(3);
 
-/** Indexed by the codes of docs/ledger.md. */
+/** Indexed by the codes of docs/reference/ledger.md. */
 export const OUTCOME_NAMES: Record<number, string> = {
   0: "settled",
   1: "malformed",

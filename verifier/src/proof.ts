@@ -1,4 +1,4 @@
-// Merkle proofs of docs/formats.md: from an instruction to a checkpoint's log root.
+// Merkle proofs of docs/reference/formats.md: from an instruction to a checkpoint's log root.
 
 import { check, computeSha256, type Decoder } from "./encoding.js";
 import { INNER_NODE } from "./state.js";

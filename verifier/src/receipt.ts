@@ -1,4 +1,4 @@
-// The section "Receipt file" of docs/formats.md.
+// The section "Receipt file" of docs/reference/formats.md.
 
 import { existsSync, readFileSync } from "node:fs";
 import { dirname, join } from "node:path";

@@ -1,4 +1,4 @@
-// State summaries and state proofs of docs/formats.md.
+// State summaries and state proofs of docs/reference/formats.md.
 
 import { check, computeSha256, type Decoder } from "./encoding.js";
 

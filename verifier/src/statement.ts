@@ -1,4 +1,4 @@
-// The built-in ledger's events of docs/ledger.md, as the lines of a statement.
+// The built-in ledger's events of docs/reference/ledger.md, as the lines of a statement.
 
 import { check } from "./encoding.js";
 import type { FeedEvent } from "./feed.js";

@@ -1,4 +1,4 @@
-// The terms of docs/formats.md, which tell a resumed log from the one that its plan discarded.
+// The terms of docs/reference/formats.md, which tell a resumed log from the one that its plan discarded.
 
 import type { readOrderCertificate } from "./certificate.js";
 

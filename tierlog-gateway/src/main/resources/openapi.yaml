@@ -174,7 +174,7 @@ paths:
     post:
       operationId: settleFile
       summary: Settle the transactions of a pacs.008.001.08
-      description: See docs/iso20022.md. After a 400 no transaction was submitted.
+      description: See docs/reference/iso20022.md. After a 400 no transaction was submitted.
       parameters:
         - name: expires_at
           in: query
@@ -264,7 +264,7 @@ paths:
           schema: { type: string, enum: [outcome] }
       responses:
         "200":
-          description: The receipt file of docs/formats.md, which `tierlog verify` checks offline.
+          description: The receipt file of docs/reference/formats.md, which `tierlog verify` checks offline.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
@@ -299,7 +299,7 @@ paths:
           schema: { type: string, enum: [outcome] }
       responses:
         "200":
-          description: The receipt file of docs/formats.md, which `tierlog verify` checks offline.
+          description: The receipt file of docs/reference/formats.md, which `tierlog verify` checks offline.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Receipt" }
@@ -407,7 +407,7 @@ paths:
         - $ref: "#/components/parameters/LastKey"
       responses:
         "200":
-          description: The query file of docs/formats.md, whose rows `tierlog verify` checks and prints offline.
+          description: The query file of docs/reference/formats.md, whose rows `tierlog verify` checks and prints offline.
           content:
             application/json:
               schema:
@@ -559,7 +559,7 @@ paths:
           schema: { type: integer, format: int64, minimum: 0, default: 0 }
       responses:
         "200":
-          description: The feed page file of docs/formats.md. At the end of the feed it has no events.
+          description: The feed page file of docs/reference/formats.md. At the end of the feed it has no events.
           content:
             application/json:
               schema:
@@ -822,7 +822,7 @@ components:
     Instruction:
       description: |
         It has exactly one field besides `idempotency_key`, which only a batch requires. `application`
-        is for a jar, and the others are for the ledger; see docs/ledger.md.
+        is for a jar, and the others are for the ledger; see docs/reference/ledger.md.
       type: object
       additionalProperties: false
       properties:
@@ -921,7 +921,7 @@ components:
         outcome:
           type: string
           description: |
-            The lower-case name of an outcome in docs/ledger.md, of which only `settled` has moved
+            The lower-case name of an outcome in docs/reference/ledger.md, of which only `settled` has moved
             money, or one that the application's jar declares.
           example: settled
     Receipt:
@@ -968,14 +968,14 @@ components:
           enum: [no_message, agrees, amount_only, disagrees, unreadable]
           description: |
             The attachment is this payment's pacs.008 only for `agrees`, because a payer can attach
-            anything. See docs/iso20022.md.
+            anything. See docs/reference/iso20022.md.
         expires_at: { $ref: "#/components/schemas/Expiry" }
         outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
         time: { $ref: "#/components/schemas/BlockTime" }
     StatementLine:
       type: object
       description: |
-        See docs/reconciliation.md. Only a line with the outcome `settled` has moved money. An expiry
+        See docs/reference/reconciliation.md. Only a line with the outcome `settled` has moved money. An expiry
         has the index of the next instruction, and is returned once the log has that.
       required: [index, time, kind]
       properties:

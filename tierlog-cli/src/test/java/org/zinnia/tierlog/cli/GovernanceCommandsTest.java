@@ -50,7 +50,10 @@ import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.config.StagedBuild;
 
-/** Runs the procedures of docs/governance.md on replicas with real sockets, keys and disks. */
+/**
+ * Runs the procedures of docs/reference/governance.md on replicas with real sockets, keys and
+ * disks.
+ */
 @Timeout(180)
 class GovernanceCommandsTest {
   @TempDir Path directory;

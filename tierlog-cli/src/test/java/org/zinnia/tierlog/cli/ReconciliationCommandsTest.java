@@ -13,7 +13,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.protocol.json.Json;
 import tools.jackson.databind.JsonNode;
 
-/** Runs the commands of docs/receipts.md and docs/reconciliation.md on replicas, across epochs. */
+/**
+ * Runs the commands of docs/reference/receipts.md and docs/reference/reconciliation.md on replicas,
+ * across epochs.
+ */
 @Timeout(180)
 class ReconciliationCommandsTest {
   @TempDir Path directory;

@@ -23,7 +23,10 @@ import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import tools.jackson.databind.JsonNode;
 
-/** Runs docs/ledger.md through the commands, on replicas with real sockets, keys and disks. */
+/**
+ * Runs docs/reference/ledger.md through the commands, on replicas with real sockets, keys and
+ * disks.
+ */
 @Timeout(600)
 class SettlementDayTest {
   private static final String EXCHANGE = " --leg 2:0,3:0,900,EUR --leg 3:5,2:5,990,usd";

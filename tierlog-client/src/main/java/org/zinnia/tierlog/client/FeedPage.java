@@ -147,8 +147,8 @@ public final class FeedPage {
   }
 
   /**
-   * Returns the feed page file of docs/formats.md, for a verifier that already has the boundaries
-   * of the epochs before {@code firstEpoch}.
+   * Returns the feed page file of docs/reference/formats.md, for a verifier that already has the
+   * boundaries of the epochs before {@code firstEpoch}.
    */
   public String formatJson(long firstEpoch) {
     return ProofJson.finishDocument(

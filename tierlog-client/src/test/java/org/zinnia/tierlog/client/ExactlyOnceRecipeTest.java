@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
-/** Runs the recipe of docs/clients.md, and ends its process after each step in turn. */
+/** Runs the recipe of docs/reference/clients.md, and ends its process after each step in turn. */
 class ExactlyOnceRecipeTest extends ClientTestBase {
   private static final int PAYMENT_COUNT = 3;
 

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.consensus;
 
 /**
  * Decides when a leader with work may propose. Each proposal has a fixed cost on every replica, so
- * the interval grows with the leader's queue delay. See docs/consensus.md.
+ * the interval grows with the leader's queue delay. See docs/internals/consensus.md.
  */
 final class ProposalPacer {
   /** Leaves room in the pipeline for the proposals that follow a late certificate. */

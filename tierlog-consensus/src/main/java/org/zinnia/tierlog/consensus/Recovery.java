@@ -12,7 +12,8 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The state machine that decides whether a validator may sign; docs/recovery.md has the proof.
+ * The state machine that decides whether a validator may sign; docs/reference/recovery.md has the
+ * proof.
  *
  * <pre>
  * From                  Upon                                          To

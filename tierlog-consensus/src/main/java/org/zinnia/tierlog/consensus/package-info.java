@@ -5,6 +5,6 @@
  *
  * <p>Safety rests on {@code SafetyRules}, the commit rule in {@code Proposal.createVoteStatement},
  * and {@code Recovery}. Everything else decides only when to try, and can cost only time. The
- * argument is in {@code docs/protocol.md}.
+ * argument is in {@code docs/internals/protocol.md}.
  */
 package org.zinnia.tierlog.consensus;

@@ -1,2 +1,5 @@
-/** The gateway process: a member's client key behind HTTP and gRPC. See {@code docs/gateway.md}. */
+/**
+ * The gateway process: a member's client key behind HTTP and gRPC. See {@code
+ * docs/reference/gateway.md}.
+ */
 package org.zinnia.tierlog.gateway;

@@ -45,9 +45,9 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Open-loop load on member 0's gateway, or on the SDK for comparison; see {@code docs/gateway.md}.
- * A failed request is repeated without resetting its clock. Afterwards the benchmark reads the log,
- * and checks that each key is in it once, at the reported index.
+ * Open-loop load on member 0's gateway, or on the SDK for comparison; see {@code
+ * docs/reference/gateway.md}. A failed request is repeated without resetting its clock. Afterwards
+ * the benchmark reads the log, and checks that each key is in it once, at the reported index.
  *
  * <p>Arguments: {@code LAB (sdk|grpc|http) PORT PAYMENTS_PER_S PAYMENTS_PER_REQUEST SECONDS}
  */

@@ -23,7 +23,7 @@ class ApplicationGuideTest {
 
   @Test
   void theCommandsPrintWhatTheGuideShows(@TempDir Path directory) throws Exception {
-    String guide = Files.readString(Tarball.getHome().resolve("docs/application-guide.md"));
+    String guide = Files.readString(Tarball.getHome().resolve("docs/guides/application-guide.md"));
 
     assertThat(
             GuideScript.runScript(

@@ -64,7 +64,7 @@ class ClientGuideTest {
   }
 
   private static String readGuide(String name) throws Exception {
-    String guide = Files.readString(Tarball.getHome().resolve("docs").resolve(name));
+    String guide = Files.readString(Tarball.getHome().resolve("docs/guides").resolve(name));
     for (int port = 7480; port <= 7485; port++) {
       guide = guide.replace(":" + port, ":" + findFreePort());
     }

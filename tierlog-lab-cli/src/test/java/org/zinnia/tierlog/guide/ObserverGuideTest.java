@@ -28,7 +28,7 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
-/** Follows docs/observers.md with the production tarball, under load. It asserts no time. */
+/** Follows docs/guides/observers.md with the production tarball, under load. It asserts no time. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ObserverGuideTest {
   private static final int MEMBER_COUNT = 4;
@@ -57,8 +57,8 @@ class ObserverGuideTest {
 
   @Test
   void observersServeOnlyTheirOwnersAndAStandbyTakesOverWithoutLosingAPayment() throws Exception {
-    Path page = Tarball.getHome().resolve("docs/observers.md");
-    guide = new OperatorGuide(Tarball.getHome().resolve("docs/operations.md"), page);
+    Path page = Tarball.getHome().resolve("docs/guides/observers.md");
+    guide = new OperatorGuide(Tarball.getHome().resolve("docs/guides/operations.md"), page);
     foundCluster();
 
     try (PaymentLoad load = new PaymentLoad(members, RATE_PER_S)) {

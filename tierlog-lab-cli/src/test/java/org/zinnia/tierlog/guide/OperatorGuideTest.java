@@ -27,8 +27,9 @@ import org.zinnia.tierlog.server.s3.S3Location;
 import org.zinnia.tierlog.storage.ArchiveLocation;
 
 /**
- * Follows docs/operations.md and docs/archive.md with the production tarball, under load. It prints
- * the longest commit gap of each step, and asserts no time. System properties make it a larger run:
+ * Follows docs/guides/operations.md and docs/reference/archive.md with the production tarball,
+ * under load. It prints the longest commit gap of each step, and asserts no time. System properties
+ * make it a larger run:
  *
  * <ul>
  *   <li>{@code guide.rehearsal}: the default JVM options, and a tarball of the next build
@@ -59,8 +60,8 @@ class OperatorGuideTest {
   void banksFoundChangeAndRestartAClusterWithoutLosingAPayment() throws Exception {
     guide =
         new OperatorGuide(
-            Tarball.getHome().resolve("docs/operations.md"),
-            Tarball.getHome().resolve("docs/archive.md"));
+            Tarball.getHome().resolve("docs/guides/operations.md"),
+            Tarball.getHome().resolve("docs/reference/archive.md"));
     Path nextHome = Tarball.createNextBuild();
     foundCluster();
     Bank leaver = banks.getLast();

@@ -31,7 +31,7 @@ import org.zinnia.tierlog.storage.SegmentStore;
 
 /**
  * Measures the execution thread on blocks of the target load: 600 bundles of 20 transfers of 400
- * bytes, read from segment files. docs/ledger.md has the command and the results.
+ * bytes, read from segment files. docs/reference/ledger.md has the command and the results.
  */
 public final class ExecutionBenchmark {
   private static final int BUNDLES_PER_BLOCK = 600;

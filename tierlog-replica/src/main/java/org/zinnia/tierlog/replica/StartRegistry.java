@@ -25,7 +25,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * Tells a replica that has skipped blocks by a snapshot whether they hold a later start of its own
- * member. Peers keep each member's latest {@link StartProof} for that. See docs/recovery.md.
+ * member. Peers keep each member's latest {@link StartProof} for that. See
+ * docs/reference/recovery.md.
  */
 final class StartRegistry {
   private final Keyring keys;

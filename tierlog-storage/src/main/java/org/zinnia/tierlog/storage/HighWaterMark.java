@@ -8,7 +8,8 @@ import org.zinnia.tierlog.storage.MarkStorage.Mark;
 
 /**
  * Tells the latest data directory from an older copy, which looks just as healthy. The mark follows
- * the synced safety state before any signature that it covers is released. See docs/recovery.md.
+ * the synced safety state before any signature that it covers is released. See
+ * docs/reference/recovery.md.
  *
  * <p>Thread-safe.
  */

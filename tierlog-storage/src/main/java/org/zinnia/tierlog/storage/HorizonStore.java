@@ -21,7 +21,9 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
-/** The base snapshots and the horizon of a {@link SegmentStore}. See docs/retention.md. */
+/**
+ * The base snapshots and the horizon of a {@link SegmentStore}. See docs/reference/retention.md.
+ */
 final class HorizonStore implements RetentionStore {
   private static final System.Logger LOGGER = System.getLogger(HorizonStore.class.getName());
 

@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * A copy of the records that a vote needs and that are queued in the log behind batches. Two files
- * alternate, so a torn write leaves the previous copy. See docs/storage.md.
+ * alternate, so a torn write leaves the previous copy. See docs/internals/storage.md.
  *
  * <p>One thread at a time calls it.
  */

@@ -50,7 +50,7 @@ import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 
 /**
  * A replica's store: one log in segment files, its indexes, and what execution produces. The files
- * and the rules of recovery are described in docs/storage.md.
+ * and the rules of recovery are described in docs/internals/storage.md.
  *
  * <p>After a write or sync has failed, every append and sync throws. Reads throw {@link
  * DamagedStoreException} on damage, which the next {@link #open} repairs.

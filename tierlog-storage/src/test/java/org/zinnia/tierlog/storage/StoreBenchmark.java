@@ -32,9 +32,9 @@ import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
 /**
- * Drives stores on the real file system as replicas would; docs/storage.md has the command. Each
- * sync has 8 batches, every third also a block of one run for each 8 KB, and every batch is read
- * back after half a second. The first {@link #WARMUP_SECONDS} are not measured.
+ * Drives stores on the real file system as replicas would; docs/internals/storage.md has the
+ * command. Each sync has 8 batches, every third also a block of one run for each 8 KB, and every
+ * batch is read back after half a second. The first {@link #WARMUP_SECONDS} are not measured.
  */
 final class StoreBenchmark {
   private static final int WARMUP_SECONDS = 2;

@@ -1,4 +1,5 @@
 /**
- * Attachments that only the payer's and the payee's members can read; see {@code docs/formats.md}.
+ * Attachments that only the payer's and the payee's members can read; see {@code
+ * docs/reference/formats.md}.
  */
 package org.zinnia.tierlog.client.attachment;

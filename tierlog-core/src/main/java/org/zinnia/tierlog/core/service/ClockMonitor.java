@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  *
  * <p>The log's time never decreases, so a wall clock that has stepped against the monotonic clock
  * is not used until the step is confirmed. The monotonic clock cannot replace it meanwhile, because
- * it may stop while a hypervisor pauses the host. The rules are in docs/ordering.md.
+ * it may stop while a hypervisor pauses the host. The rules are in docs/internals/ordering.md.
  */
 public final class ClockMonitor {
   /** How far a block's timestamp may be from a voter's clock, either way. */

@@ -16,7 +16,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 /**
  * What a process's engines share about its right to sign, across tiers and epochs: the {@link
  * RecoveryMarker}, and the evidence of the member's other processes. Each change is stored before
- * any later signature is released. See docs/recovery.md.
+ * any later signature is released. See docs/reference/recovery.md.
  */
 public final class DiskTrust {
   private final int self;

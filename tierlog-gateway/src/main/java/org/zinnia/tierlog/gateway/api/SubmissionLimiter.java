@@ -10,7 +10,7 @@ import java.util.concurrent.Semaphore;
  * waiting request is one array, and its refusal wastes no work. Thread-safe.
  */
 public final class SubmissionLimiter {
-  /** About a second of traffic at 30,000/s. See journal/bug-610-gateway-overload.md. */
+  /** About a second of traffic at 30,000/s. See journal/bugs/bug-610-gateway-overload.md. */
   private static final int MAX_PAYMENTS = 32_000;
 
   /** Shorter waits cost more, because each refused request arrives again. */

@@ -54,7 +54,7 @@ final class LabFaultCommand implements Callable<Integer> {
       index = "0",
       arity = "0..1",
       paramLabel = "ACTION",
-      description = "Such as crash, restart, pause or isolate; see docs/lab.md.")
+      description = "Such as crash, restart, pause or isolate; see docs/reference/lab.md.")
   @Nullable String action;
 
   @Parameters(

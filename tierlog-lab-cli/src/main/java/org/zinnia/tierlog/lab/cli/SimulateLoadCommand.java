@@ -148,7 +148,8 @@ final class SimulateLoadCommand implements Callable<Integer> {
     }
     output.printResult(
         runs.stream().map(CompletableFuture::join).toList(),
-        () -> "Deposed counts honest leaders, of lanes + of tier 2. See docs/simulator.md.");
+        () ->
+            "Deposed counts honest leaders, of lanes + of tier 2. See docs/internals/simulator.md.");
     return ExitCodes.SUCCESS;
   }
 

@@ -28,8 +28,8 @@ import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 
 /**
- * Replaces one member's replica keys by the procedure of docs/governance.md, with the signatures of
- * the lab's other members.
+ * Replaces one member's replica keys by the procedure of docs/reference/governance.md, with the
+ * signatures of the lab's other members.
  */
 final class KeyRotation {
   private static final Duration PROPOSAL_LIFETIME = Duration.ofMinutes(10);

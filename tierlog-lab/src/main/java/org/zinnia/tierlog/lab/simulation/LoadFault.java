@@ -73,7 +73,7 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
     PACKED
   }
 
-  /** Lists the faults for which docs/fault-results.md states a bound. */
+  /** Lists the faults for which docs/reference/fault-results.md states a bound. */
   public static List<LoadFault> listStandardFaults() {
     Stream<String> failures =
         Stream.of(

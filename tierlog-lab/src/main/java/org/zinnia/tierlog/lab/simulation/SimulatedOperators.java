@@ -29,7 +29,9 @@ import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 
-/** Does what docs/recovery.md asks of the members after a loss of disks, and only that. */
+/**
+ * Does what docs/reference/recovery.md asks of the members after a loss of disks, and only that.
+ */
 final class SimulatedOperators {
   /**
    * Covers several rounds of the longest timeout, which grows while untrusted replicas send timeout

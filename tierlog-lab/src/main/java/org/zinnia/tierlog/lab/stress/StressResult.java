@@ -5,8 +5,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The figures of one case, which docs/stress.md defines. Latencies are those of the honest members
- * that the case is about, and null if infinite.
+ * The figures of one case, which docs/reference/stress.md defines. Latencies are those of the
+ * honest members that the case is about, and null if infinite.
  *
  * @param lateCount the violations of P4 that the history checker found
  * @param figures those that only this kind of case has

@@ -563,7 +563,7 @@ class DamagedDisksTest {
     return records.stream().filter(record -> record.kind() == kind).toList();
   }
 
-  /** Parses undamaged segments by the format in docs/storage.md. */
+  /** Parses undamaged segments by the format in docs/internals/storage.md. */
   private static List<StoredRecord> listRecords(MemoryDisk disk) {
     List<StoredRecord> records = new ArrayList<>();
     for (String name : disk.listFiles()) {

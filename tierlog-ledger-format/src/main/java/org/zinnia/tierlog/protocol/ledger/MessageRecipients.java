@@ -5,7 +5,7 @@ import java.util.List;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
- * Reads the recipients of a gateway's encrypted message, which docs/formats.md specifies:
+ * Reads the recipients of a gateway's encrypted message, which docs/reference/formats.md specifies:
  *
  * <pre>
  * "TLG1M" | timestamp (8) | key length (4) | idempotency key | version (1) | recipient count (1) |

@@ -8,7 +8,7 @@ import org.zinnia.tierlog.application.OutcomeCode;
 
 /**
  * What executing an instruction did. Only {@link #SETTLED} changes balances. Where several causes
- * of rejection apply, docs/ledger.md gives their precedence.
+ * of rejection apply, docs/reference/ledger.md gives their precedence.
  */
 public enum Outcome {
   SETTLED(0),

@@ -5,7 +5,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 
 /**
  * A count over all members, with a limit that no setting raises. A replica cannot store or transfer
- * a state that exceeds the size of a snapshot. See journal/bug-493-state-exceeds-snapshot.md.
+ * a state that exceeds the size of a snapshot. See journal/bugs/bug-493-state-exceeds-snapshot.md.
  *
  * @param key its key in {@link LedgerTables#TOTALS}
  */

@@ -1,2 +1,2 @@
-/** The settlement ledger's rules, as an application. docs/ledger.md specifies them. */
+/** The settlement ledger's rules, as an application. docs/reference/ledger.md specifies them. */
 package org.zinnia.tierlog.ledger.settlement;

@@ -22,8 +22,8 @@ import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
- * The rules of docs/ledger.md on plain maps. It stores whole balances and derives what is held,
- * where the application stores available and reserved amounts.
+ * The rules of docs/reference/ledger.md on plain maps. It stores whole balances and derives what is
+ * held, where the application stores available and reserved amounts.
  */
 final class ReferenceLedger {
   static final CurrencyCode EUR = CurrencyCode.parse("EUR");

@@ -21,7 +21,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 /**
  * A validator's check of the rate at which the leader includes the bundles that it passes on. The
  * {@link InclusionDeadline} alone would let a leader hold a member to one bundle in each deadline.
- * See journal/bug-643-leader-serves-only-demands.md.
+ * See journal/bugs/bug-643-leader-serves-only-demands.md.
  */
 final class ThroughputWatch {
   /** What a validator watches of all members together. */

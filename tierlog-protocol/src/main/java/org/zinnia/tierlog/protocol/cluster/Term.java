@@ -6,7 +6,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 /**
  * The part of the log between two recovery plans. Each term has its own range of rounds, so every
  * certificate names its term. A boundary states the next epoch's term in the seed, which verifiers
- * of all releases treat as opaque. See docs/recovery.md.
+ * of all releases treat as opaque. See docs/reference/recovery.md.
  *
  * @param number 0 before the first plan, and then the Unix time in seconds of the plan's draft
  * @param baseView in a term's first epoch, the view of the last block that it has kept of the

@@ -20,7 +20,7 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
  * Lets replicas that have lost their safety state vote again, on the assumption that no block is
- * committed above {@code certificate}. See docs/recovery.md.
+ * committed above {@code certificate}. See docs/reference/recovery.md.
  *
  * @param term the number of the {@link Term} in which the log resumes
  * @param intactMembers those that reported a trusted disk

@@ -12,7 +12,8 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Measures what a replica's start and heap pay for past epochs. docs/retention.md has the results.
+ * Measures what a replica's start and heap pay for past epochs. docs/reference/retention.md has the
+ * results.
  */
 public final class EpochChainBenchmark {
   private static final int CALL_COUNT = 1000;

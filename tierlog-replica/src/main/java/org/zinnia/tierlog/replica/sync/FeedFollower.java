@@ -28,7 +28,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * Copies committed blocks from one source at a time, for a replica that has no vote: a learner, an
  * observer or a standby. A block is trusted through its commit certificate, and a batch through its
- * hash, so a source can only delay the copy. See docs/observers.md.
+ * hash, so a source can only delay the copy. See docs/guides/observers.md.
  */
 public final class FeedFollower {
   /** Each answer has about {@link Limits#MAX_BATCH_BYTES}, and all must fit in one send queue. */

@@ -25,7 +25,7 @@ import org.zinnia.tierlog.storage.MarkStorage.Mark;
  * A replica's high-water mark, as a file beside its key directory. Where that is read-only the file
  * is beside the data directory, or else inside it. It records its own inode and creation time, so a
  * copy of it is invalid. Each write replaces it by a new file, so earlier content that is written
- * back over it is invalid too. See docs/recovery.md.
+ * back over it is invalid too. See docs/reference/recovery.md.
  */
 public final class MarkFile implements MarkStorage {
   private final Path path;

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The histograms of docs/monitoring.md. */
+/** The histograms of docs/reference/monitoring.md. */
 public final class DurationHistograms implements DurationRecorder {
   public static final String STAGE_METRIC = "tierlog_stage_seconds";
   public static final String ROUND_TRIP_METRIC = "tierlog_peer_round_trip_seconds";

@@ -23,8 +23,8 @@ import org.zinnia.tierlog.server.transport.TrafficCounters.Direction;
 import org.zinnia.tierlog.storage.Archiver;
 
 /**
- * The metrics of docs/monitoring.md. Each is a callback that reads, at scrape time, a value that
- * the replica keeps anyway.
+ * The metrics of docs/reference/monitoring.md. Each is a callback that reads, at scrape time, a
+ * value that the replica keeps anyway.
  */
 final class ReplicaMetrics {
   private static final String PREFIX = "tierlog_";

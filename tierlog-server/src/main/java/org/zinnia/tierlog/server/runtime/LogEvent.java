@@ -9,7 +9,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 /**
  * A log message with a stable name and values that a log collector can index.
  *
- * @param name a name from the table of events in docs/monitoring.md
+ * @param name a name from the table of events in docs/reference/monitoring.md
  */
 public record LogEvent(String name, String message, Map<String, Object> fields) {
   public void log(Logger logger) {

@@ -85,7 +85,7 @@ class MonitoringServerTest {
             .contains("tierlog_ready 1.0", "tierlog_lane_stalled{lane=\"0\"} 0.0")
             .containsPattern("tierlog_committed_height [1-9]");
         assertThat(findMetricNames(metrics))
-            .isEqualTo(readMetricNames("docs/monitoring.md"))
+            .isEqualTo(readMetricNames("docs/reference/monitoring.md"))
             .containsAll(readMetricNames("deploy/alerts.yml"))
             .containsAll(readMetricNames("deploy/grafana-dashboard.json"));
       }
