@@ -7,3 +7,41 @@ One machine cannot carry 120,000 instructions a second among enough replicas to 
 1. On 120 machines, are latency and CPU lower than those of `2df30fc`, and where does the time go?
 2. Which rows of the fault table hold there, and does the simulator predict them?
 3. Do 1,000 members start, and carry the load?
+
+Every figure below is from one run, with real delays and loss. The replicas' logs were not compared.
+
+## 120 members
+
+Two sets of 120 four-core machines carried 120,000/s in 12 lanes, and saved every instruction. On the first, p50 fell from 459 ms for `2df30fc` to 375 ms, the median
+second's p99 from 604 to 494 ms, and a replica's CPU **rose** from 1.04 to 1.26 cores. Only the new build had the ahead-of-time cache. In a profile of one
+replica, the compilers still took 0.25 core after 26 s of load.
+
+The mean was 64 and 36 ms for a lane's two rounds, 31 ms of waiting for a block, 7 ms to build it, and 72 and 86 ms for tier 2's rounds. At 400,000/s every round doubled, and
+the round trip to a peer rose by 20 to 35 ms. That was not traced.
+
+| Worst second's p99, s | `2df30fc`, on other machines | `691023c9` | `ee75413c` | Simulated, near `ee75413c` |
+|---|---|---|---|---|
+| A third paused | 2.03 | 1.89 | 1.80 | 1.85 to 1.9 |
+| The same, global | 5.2 | 8.71 | 4.90 | 4.0 to 6.8 |
+| All leaders paused | | 1.35 | 1.39 | 1.29 |
+| All leaders throttled | | 2.90 | 1.76 | 1.45 to 1.64 |
+| All leaders killed | | 1.14 | 1.07 | |
+| A third withholds data | | 3.05 | 2.03 | |
+| Epoch change | | | 1.13, 0.99 | 0.92 |
+| Backlog after a split, s | 5.5, for a split of 9 s | about 7.7 | 6.6 | |
+| Backlog after a power cut, s | 9.5 | about 10 | 8.5 | |
+
+Between the two commits, new leaders' windows opened at once, throttled leaders resigned, and validators behind a late hub subscribed to the leader. Their gains were not separated.
+What the timeline of `ee75413c` shows about the misses:
+
+- **A paused third** exceeds 1.11 s only in the second before and the second after its start. Paused leaders alone cost 1.39 s of that.
+- **After a split,** half of the oldest instructions are saved 2.2 s after the healing. Twelve leaders change in that time. The backlog then drains at about four times the load.
+- **After a power cut,** replicas listen 2.2 s after the power returns, and half of the oldest instructions are saved 4 s later.
+- **On the global network,** p99 stays near 2.1 s for the whole pause, against 1.05 s before it.
+
+The simulator predicts the pauses well.
+
+## 992 members
+
+Commit `8ef54e1f` ran on 248 eight-core machines with four replicas each, in 40 lanes. At 40,000/s, p50 was 1.5 s for 25 s. Then leaders changed again and again, and p99 was 20 s.
+At 120,000/s only 14% of the instructions had a receipt 20 s after the load had ended. The simulator had predicted a p99 of 1.0 s. This is bug 800.
