@@ -1,0 +1,132 @@
+# Bug 800: at 1,000 members, each new leader of tier 2 is overloaded by its own remedies
+
+Open. **Found by** the first run of 992 members on real machines, at `8ef54e1f`: 40 lanes, continental delays, and 248 eight-core VMs with four
+replicas and a user-space tunnel each. At 40,000/s the p50 was 1.5 s for 25 s. Tier 2 then changed its leader 19 times in 112 s, and a second run at
+120,000/s saved 14%. Times below count from the start of the first run's load.
+
+## Conclusion
+
+**The machines probably caused the first stall. The product turned it into a collapse.** Two remedies for one late batch act for each lane and each member,
+and go around the hubs. When all lanes are late together, as after any stall, each is a burst of up to 992 × 40 = 39,680 messages at the leader. That is eleven times the burst at 300 members.
+
+1. A new leader has no fresh statuses. After 271 ms, `StatusProbe` takes every lane for blocked, and sends each lane's certificate to nearly every member. It repeats that every 542 ms.
+2. The first block, its votes and the statuses wait behind those messages. `Proposer` repeats each uncertified block of 11 KB every 271 ms, without backoff, to everyone whose vote it has not read.
+3. After 851 ms, every replica's `InclusionMonitor` sends the leader one certificate for each lane, and repeats that every 851 ms.
+4. `LaneCertificates` keeps each sender's copies, and a poll scans all of them four times. A poll then takes 15 to 35 ms, and the protocol thread handles messages for only 4 ms between polls.
+5. The leader's 2.7 s for a first commit end. Its successor starts at step 1, with every lane late.
+
+| Claim | Confidence | Basis |
+|---|---|---|
+| This feedback sustained the collapse | High | The counters of all 13 failed leaders, and a reproduction in the simulator without steal or a tunnel |
+| Step 1 starts it | Fairly high | Bounding only that step ends the simulated collapse. One seed |
+| Step 4 is the cause of the long polls | Fairly high | A microbenchmark gives the same times. There is no profile of a real leader |
+| The first leader missed the order deadline because batches reached a quorum late | Low | Circumstantial. A replica does not log why it sends a timeout vote |
+| With the fixes, these machines would carry 120,000/s | Unlikely | See [the machines](#the-machines) |
+
+## The leaders
+
+Messages are totals of each process up to 112 s. The median replica sent 5,140 `LaneCommit` and received 5,048. The last column is how much later than the median replica the leader entered a later round.
+
+| Round | Member | Start, s | Lasted, s | Steal, cores | Blocks certified | `LaneCommit` sent | `LaneCommit` received | `Propose` sent directly | Late by, s |
+|---|---|---|---|---|---|---|---|---|---|
+| **3** | 300 | -49 | 76.5 | 0.0 | 521 | 9,697 | 47,036 | 152,552 | 0.0 |
+| 4 | 621 | 27.5 | 2.8 | 1.2 | 0 | 99,393 | 107,184 | 1,978 | 1.0 |
+| 5 | 729 | 30.3 | 3.0 | 1.3 | 6 | 41,385 | 32,691 | 11,919 | 2.8 |
+| 6 | 714 | 33.3 | 3.0 | 0.7 | 0 | 61,573 | 94,908 | 13,645 | 3.3 |
+| 7 | 409 | 36.3 | 2.8 | 1.2 | 0 | 26,416 | 85,649 | 7,662 | 0.6 |
+| 8 | 365 | 39.1 | 3.7 | 0.1 | 6 | 29,977 | 36,728 | 6,446 | 0.3 |
+| 9 | 348 | 42.8 | 8.2 | 1.3 | 1 | 96,102 | 225,414 | 22,595 | 0.7 |
+| 10 | 712 | 51.0 | 4.0 | 0.0 | 7 | 20,631 | 47,103 | 7,143 | 1.0 |
+| **11** | 577 | 55.0 | 28.4 | 0.8 | 226 | 6,784 | 18,344 | 37,237 | 0.9 |
+| 12 | 205 | 83.5 | 3.0 | 1.6 | 1 | 43,596 | 92,398 | 12,903 | 2.7 |
+| 13 | 276 | 86.4 | 3.5 | 0.7 | 1 | 61,631 | 70,264 | 13,703 | 1.9 |
+| 14 | 234 | 89.9 | 3.4 | 1.1 | 2 | 57,259 | 46,938 | 9,804 | 2.6 |
+| 15 | 908 | 93.3 | 3.0 | 1.6 | 0 | 276,797 | 77,687 | 0 | 15.9 |
+| 16 | 490 | 96.3 | 5.5 | 2.4 | 0 | 146,239 | 87,105 | 32,081 | 8.6 |
+| 17 | 84 | 101.7 | 8.2 | 2.5 | 0 | 72,171 | 105,770 | 0 | 1.1 |
+
+- The leaders of rounds 8 and 10 failed without steal. Round 11 began 10 s after the load had ended, and lasted until the next run's ramp.
+- Member 908 never built a block, and sent 277,000 certificates. The probe does not wait for a view certificate, and went on until that member learned of the next round.
+- Five of the 13 fell so far behind in their turn that they then installed a snapshot.
+
+The protocol thread was the limit, and not the VM. These are the 10 s between two scrapes, from 33 s and from 102 s:
+
+| Replica | Polls | Time in polls | Mean poll | Messages sent | Messages received | Idle cores of its VM |
+|---|---|---|---|---|---|---|
+| Median, first run | 2,368 | 1.9 s | 0.8 ms | 8,364 | 5,109 | 2.3 |
+| 714 | 381 | 6.3 s | 17 ms | 82,545 | 106,593 | 1.9 |
+| The three others on its VM | 2,064 to 2,361 | 2.1 s | 0.9 ms | | | |
+| 409 | 389 | 5.8 s | 15 ms | 65,272 | 72,097 | 1.4 |
+| Median, second run | 2,044 | 1.2 s | 0.6 ms | 3,308 | 2,543 | 4.1 |
+| 490 | 296 | 6.2 s | 21 ms | 60,138 | 65,521 | 1.7 |
+| 84 | 316 | 6.8 s | 22 ms | 53,760 | 117,081 | 1.7 |
+| 908 | 223 | 7.9 s | 35 ms | | | |
+
+A microbenchmark polled all lanes after each had changed. The figures are CPU time: the range of three alternating runs' medians, on a busy 32-core machine.
+
+| Senders, lanes, certificates of each sender in a lane | As it is | Searching only distinct certificates |
+|---|---|---|
+| 120, 12, 3 | 0.3 to 0.4 ms | 0.02 to 0.03 ms |
+| 300, 12, 3 | 0.7 to 1.5 ms | 0.01 to 0.02 ms |
+| 992, 40, 1 | 6.6 to 9.1 ms | 0.04 to 0.05 ms |
+| 992, 40, 2 | 12.9 to 26.5 ms | 0.03 to 0.04 ms |
+
+## The machines
+
+| Steal in cores, from 33 to 43 s | VMs | Idle cores | Replicas' cores | Mean round trip between protocol threads |
+|---|---|---|---|---|
+| Below 0.5 | 73 | 3.6 | 3.2 | 299 ms |
+| 0.5 to 1.5 | 102 | 2.3 | 3.6 | 322 ms |
+| 1.5 to 3 | 53 | 1.5 | 3.6 | 422 ms |
+| Above 3 | 20 | 0.8 | 3.0 | 1,286 ms |
+
+- **About 8% of the members were effectively faulty,** far below a third. Of 14,758 logged losses of a connection in the first 27 s, 96% had an end on those 20 VMs. At 33 s, 61 replicas on 17 VMs were over 16 blocks behind.
+- **The tunnel** and everything else outside the replicas took about one core of a VM. The median VM carried 100 MB/s in and out together, and the busiest 173. In the second run the median was 39, so bandwidth did not sustain the collapse. Packet loss was not recorded.
+- **There was little headroom.** A replica used 0.87 core while 40,000/s were offered and about 22,000/s ordered, in a JVM that was 100 s old. Steal and the tunnel leave it about 1.5. At 120 members a replica used 1.2 to 1.7 cores at full load.
+- **Missing connections** are not the cause. Members 348 and 276 had over 2,100 descriptors, about a full mesh, and failed like the others.
+- **Fetches and hedges** are not either. Up to 33 s the median replica received 1.19 bytes of batches for each ordered byte, including those still unordered, and had hedged no stream.
+- **Lanes' leaders** were not replaced for their own steal: its median was 0.85 core, as for all VMs. Those 48 changes of the first run were not traced. Twelve came by 28 s, five of them in lane 20.
+
+**The first stall.** Member 300 had no steal, and all its first rounds took less than 384 ms. But 7% of the lanes' certificates waited over 1 s for a block, and the order deadline is 1,394 ms.
+It sent few probes and received about 40,000 reminders. Lost connections to the 20 VMs, whose replicas relay like any others, rose about tenfold between 0 and 20 s.
+It also sent each block directly to 292 members on average, and received 840 MB of statuses and hubs' reports, against 500 MB of batches. A status of 40 lanes has 3.2 KB.
+
+## Reproduction
+
+The prediction of a p99 of 1.0 s was for no fault, and for the default of 400 MB/s, which stands for four warm cores. By the same cost model, the median real replica did about 40 MB/s
+with 0.87 core, and a leader could have had about three cores. With that capacity, the simulator collapses without any new model:
+
+```sh
+TIERLOG_JAVA_OPTIONS='-Xmx15g -Xmn2g' ./tierlog simulate load --members 992 --committees 40 --load-mb-s 16 \
+  --capacity-mb-s 150 --fault pause:top_leader --warm-up-s 2 --duration-s 8 --recovery-s 0 --details
+```
+
+These runs are of `b17b0746` with seed 1, and with temporary counters. Each was stopped early, for lack of time or heap, so none has a latency figure.
+
+| Variant | Blocks in each second after the pause | Successors deposed | Most `LaneCommit` that a successor sent, and was sent, in a second | Its greatest CPU backlog |
+|---|---|---|---|---|
+| Unchanged, 400 MB/s | 1, 8 | 0 | Under 700 | 0.02 s |
+| Unchanged, 150 MB/s | 1, 0, 0, 0, 0 | 1, and the next was overloaded | 31,480 and 28,169 | 4.4 s |
+| Fix 1 alone | 1, 2, 8, 9, 9 | 0 | 546 and 355 | 0 |
+| Fix 2 alone, with the model of polls below | 1, 0, 0, 0, 0 | 1, and the next was overloaded | Over 16,000 and 26,000 | 4.9 s |
+| Fix 3 alone | 1, 0, 0, 0, 0, 4 | 2 | 33,640 and 1,298 | 2.3 s |
+| Fixes 1, 2 and 3 | 1, 3, 8, 8 | 0 | 528 and 298 | 0.14 s |
+
+**Wrong guess.** We expected to need a model of step 4, since the simulator charges nothing for a poll. With 80 ns for each scanned certificate and 280 messages between polls, the
+leader's backlog was 5.1 s instead of 4.4 s, and the outcome the same. The simulated leader is bound by its cost for each message, and the real one mostly by its polls, so a real cluster may need both fixes.
+
+## Proposed fixes
+
+| | Change | State |
+|---|---|---|
+| 1 | A probe announces one blocked lane, in rotation | Built: "Announce one lane in each status probe". It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
+| 2 | Search only distinct certificates | Built: "Search only the distinct certificates of a lane" |
+| 3 | A replica sends one reminder in a period, for a lane that its id and a rotation select | Tried only. The reminder also verifies the certificate, so an overdue lane would need its own verification before a timeout vote |
+| 4 | Do not probe before the view has a certified block. Double the interval of repeated proposals | Not measured alone |
+| 5 | Log the cause of each timeout vote | Not built. Without it, another run cannot explain its first stall |
+| 6 | Send only a status's changed lanes. Return members to their hubs sooner. Add the fan-out time to the order deadline | Not built |
+
+Fix 2 does not bound what liars can store: each may still send 16 distinct forged certificates for each lane, which every changed lane's poll scans. That was found by reading, and not tested.
+
+**Before another run,** apply 1, 2 and 5, and have the command above recover on several seeds, also with `--load-mb-s 48`. Then replace VMs with over three cores of steal, warm the JVMs at a low
+rate, raise it in steps, and record TCP's retransmission counters and a profile of tier 2's leader.
