@@ -44,4 +44,4 @@ The simulator predicts the pauses well.
 ## 992 members
 
 Commit `8ef54e1f` ran on 248 eight-core machines with four replicas each, in 40 lanes. At 40,000/s, p50 was 1.5 s for 25 s. Then leaders changed again and again, and p99 was 20 s.
-At 120,000/s only 14% of the instructions had a receipt 20 s after the load had ended. The simulator had predicted a p99 of 1.0 s. This is bug 800.
+At 120,000/s only 14% of the instructions had a receipt 20 s after the load had ended. The simulator had predicted a p99 of 1.0 s. [Bug 800](bugs/bug-800-collapse-at-1000-members.md) has the trace.

@@ -112,6 +112,8 @@ These runs are of `b17b0746` with seed 1, and with temporary counters. Each was 
 | Fix 3 alone | 1, 0, 0, 0, 0, 4 | 2 | 33,640 and 1,298 | 2.3 s |
 | Fixes 1, 2 and 3 | 1, 3, 8, 8 | 0 | 528 and 298 | 0.14 s |
 
+One complete run with fixes 1 and 2 saved everything. Its p99 was 2.4 s in the worst second, and about 1.0 s after the recovery.
+
 **Wrong guess.** We expected to need a model of step 4, since the simulator charges nothing for a poll. With 80 ns for each scanned certificate and 280 messages between polls, the
 leader's backlog was 5.1 s instead of 4.4 s, and the outcome the same. The simulated leader is bound by its cost for each message, and the real one mostly by its polls, so a real cluster may need both fixes.
 
@@ -119,8 +121,8 @@ leader's backlog was 5.1 s instead of 4.4 s, and the outcome the same. The simul
 
 | | Change | State |
 |---|---|---|
-| 1 | A probe announces one blocked lane, in rotation | Built: "Announce one lane in each status probe". It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
-| 2 | Search only distinct certificates | Built: "Search only the distinct certificates of a lane" |
+| 1 | A probe announces one blocked lane, in rotation | Commit `8983af38`, not in the product. It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
+| 2 | Search only distinct certificates | Commit `255261d2`, not in the product |
 | 3 | A replica sends one reminder in a period, for a lane that its id and a rotation select | Tried only. The reminder also verifies the certificate, so an overdue lane would need its own verification before a timeout vote |
 | 4 | Do not probe before the view has a certified block. Double the interval of repeated proposals | Not measured alone |
 | 5 | Log the cause of each timeout vote | Not built. Without it, another run cannot explain its first stall |
