@@ -45,3 +45,10 @@ The simulator predicts the pauses well.
 
 Commit `8ef54e1f` ran on 248 eight-core machines with four replicas each, in 40 lanes. At 40,000/s, p50 was 1.5 s for 25 s. Then leaders changed again and again, and p99 was 20 s.
 At 120,000/s only 14% of the instructions had a receipt 20 s after the load had ended. The simulator had predicted a p99 of 1.0 s. [Bug 800](bugs/bug-800-collapse-at-1000-members.md) has the trace.
+
+## Questions for the final build
+
+4. Does an MTU of 1,500 B with loss raise p99? Eight replicas answer that.
+5. Do 992 members carry the load once bug 800 is fixed?
+6. On 300 machines, what are latency and CPU against `2df30fc`, and the costs of a paused third and of an epoch change?
+7. On 120 machines, which fault rows hold now, what does each kind of lie cost, and do the stored logs agree?
