@@ -1,8 +1,6 @@
 package org.zinnia.tierlog.execution;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +10,6 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
-import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
@@ -156,31 +153,31 @@ public final class ApplicationMachine implements StateMachine {
 
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
-    List<Instruction> converted = new ArrayList<>(instructions.size());
-    for (ByteBuffer payload : Bytes.createReadOnlyViews(instructions)) {
-      converted.add(new Instruction(firstIndex + converted.size(), member, payload));
-    }
-    return callRuntime(current -> current.executeInstructions(converted));
+    return callRuntime(current -> current.executeRun(firstIndex, member, instructions));
   }
 
   /** A signed record may be ordered after an upgrade, so only execution can make this check. */
   @Override
   public byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
     Hash jarSha256 = Objects.requireNonNullElse(override, configuration.application()).jarSha256();
-    List<Instruction> selected = new ArrayList<>(records.size());
-    for (int offset = 0; offset < records.size(); offset++) {
-      Bytes payload = JarInstruction.selectPayload(records.get(offset), jarSha256);
-      if (payload != null) {
-        selected.add(
-            new Instruction(
-                firstIndex + offset, member, payload.asByteBuffer().asReadOnlyBuffer()));
-      }
-    }
-    byte[] selectedCodes = callRuntime(current -> current.executeInstructions(selected));
     byte[] codes = new byte[records.size()];
-    Arrays.fill(codes, (byte) OutcomeCode.WRONG_APPLICATION.code());
-    for (int i = 0; i < selectedCodes.length; i++) {
-      codes[(int) (selected.get(i).index() - firstIndex)] = selectedCodes[i];
+    List<Bytes> payloads = new ArrayList<>(codes.length);
+    for (int offset = 0; offset <= codes.length; offset++) {
+      Bytes payload =
+          offset < codes.length
+              ? JarInstruction.selectPayload(records.get(offset), jarSha256)
+              : null;
+      if (payload != null) {
+        payloads.add(payload);
+        continue;
+      }
+      int start = offset - payloads.size();
+      byte[] runCodes = executeInstructions(firstIndex + start, member, payloads);
+      System.arraycopy(runCodes, 0, codes, start, runCodes.length);
+      payloads.clear();
+      if (offset < codes.length) {
+        codes[offset] = (byte) OutcomeCode.WRONG_APPLICATION.code();
+      }
     }
     return codes;
   }

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.runtime;
 
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import org.zinnia.tierlog.application.Application;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
@@ -10,6 +12,7 @@ import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.protocol.state.SchemaTable;
@@ -24,8 +27,7 @@ import org.zinnia.tierlog.runtime.state.StateSnapshot;
  * later call therefore throws too, and the caller continues from a snapshot with a new runtime.
  */
 public final class ApplicationRuntime {
-  /** Enough to overlap memory latency, and few enough for the rows to stay in the L1 cache. */
-  private static final int PREFETCH_INSTRUCTION_COUNT = 32;
+  private static final int PREFETCH_INSTRUCTION_COUNT = FastPath.MAX_INSTRUCTION_COUNT;
 
   /** Bounds the search through an exception's causes, which may form a cycle. */
   private static final int MAX_CAUSE_DEPTH = 64;
@@ -109,6 +111,36 @@ public final class ApplicationRuntime {
   public void beginBlock(long blockTimestampMs, long endIndex) {
     logSize = endIndex;
     timestampMs = blockTimestampMs;
+  }
+
+  /** Like {@link #executeInstructions}, for consecutive instructions of one member. */
+  public byte[] executeRun(long firstIndex, int member, List<Bytes> payloads) {
+    byte[] codes = new byte[payloads.size()];
+    for (int start = 0; start < codes.length; start += PREFETCH_INSTRUCTION_COUNT) {
+      int end = Math.min(codes.length, start + PREFETCH_INSTRUCTION_COUNT);
+      int next = start + executeFastPath(firstIndex + start, member, payloads.subList(start, end));
+      if (next < end) {
+        List<Instruction> instructions = new ArrayList<>(end - next);
+        for (ByteBuffer payload : Bytes.createReadOnlyViews(payloads.subList(next, end))) {
+          instructions.add(
+              new Instruction(firstIndex + next + instructions.size(), member, payload));
+        }
+        System.arraycopy(executeInstructions(instructions), 0, codes, next, end - next);
+      }
+    }
+    return codes;
+  }
+
+  private int executeFastPath(long firstIndex, int member, List<Bytes> payloads) {
+    if (!(instance.application instanceof FastPath fastPath)) {
+      return 0;
+    }
+    beginCall();
+    int executedCount =
+        fastPath.executePrefix(
+            firstIndex, member, payloads, new FastPath.Context(state, instance.feeds, timestampMs));
+    endCall();
+    return executedCount;
   }
 
   /** Executes each instruction as one transaction, in order, and returns their outcome codes. */

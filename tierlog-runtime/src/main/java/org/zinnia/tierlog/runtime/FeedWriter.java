@@ -41,19 +41,17 @@ final class FeedWriter {
     long lastIndex;
     long lastEventIndex;
 
-    void appendEvent(PendingEvent event) {
-      int maxBytes = FeedEvent.MAX_HEADER_BYTES + event.payload.length;
+    void appendEvent(long index, int typeId, byte[] payload) {
+      int maxBytes = FeedEvent.MAX_HEADER_BYTES + payload.length;
       if (byteCount + maxBytes > FeedBatch.MAX_BYTES) {
         endBatch();
       }
       if (byteCount + maxBytes > buffer.length) {
         buffer = Arrays.copyOf(buffer, Math.max(INITIAL_BUFFER_BYTES, 2 * (byteCount + maxBytes)));
       }
-      byteCount =
-          FeedEvent.writeEvent(
-              buffer, byteCount, lastIndex, event.index, event.typeId, event.payload);
-      lastIndex = Math.max(lastIndex, event.index);
-      lastEventIndex = event.index;
+      byteCount = FeedEvent.writeEvent(buffer, byteCount, lastIndex, index, typeId, payload);
+      lastIndex = Math.max(lastIndex, index);
+      lastEventIndex = index;
     }
 
     void endBatch() {
@@ -89,9 +87,14 @@ final class FeedWriter {
   void commitEvents() {
     for (int position = 0; position < pendingCount; position++) {
       PendingEvent event = pendingEvents.get(position);
-      eventsByMember[event.member].appendEvent(event);
+      eventsByMember[event.member].appendEvent(event.index, event.typeId, event.payload);
     }
     pendingCount = 0;
+  }
+
+  /** Requires that no transaction has pending events. */
+  void commitEmptyEvent(int member, long index, EventType type) {
+    eventsByMember[member].appendEvent(index, type.id(), NO_BYTES);
   }
 
   void rollBackEvents() {

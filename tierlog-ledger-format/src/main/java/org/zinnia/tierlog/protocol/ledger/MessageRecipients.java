@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.protocol.ledger;
 
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -21,6 +22,8 @@ public final class MessageRecipients {
   public static final int RECIPIENT_BYTES = KEY_ID_BYTES + 64;
 
   private static final Bytes PREFIX = Bytes.encodeUtf8("TLG1M");
+  private static final int PREFIX_SHIFT = Long.SIZE - Byte.SIZE * PREFIX.getLength();
+  private static final long PACKED_PREFIX = new BigInteger(PREFIX.toArray()).longValue();
   private static final int KEY_LENGTH_OFFSET = 13;
   private static final int KEY_OFFSET = KEY_LENGTH_OFFSET + Integer.BYTES;
 
@@ -36,13 +39,19 @@ public final class MessageRecipients {
     return true;
   }
 
+  /** Returns whether {@link #excludesKeys} can be true of {@code source} from {@code offset} on. */
+  public static boolean mayHaveRecipients(Bytes source, int offset) {
+    return source.getLength() - offset >= KEY_OFFSET
+        && source.getLong(offset) >>> PREFIX_SHIFT == PACKED_PREFIX;
+  }
+
   /**
    * Returns whether {@code attachment} is a message with a whole list of recipients, none of which
    * has the id of one of {@code clientKeys}.
    */
   public static boolean excludesKeys(Bytes attachment, List<Bytes> clientKeys) {
     int length = attachment.getLength();
-    if (length < KEY_OFFSET || !attachment.slice(0, PREFIX.getLength()).equals(PREFIX)) {
+    if (!mayHaveRecipients(attachment, 0)) {
       return false;
     }
     int keyLength = attachment.slice(KEY_LENGTH_OFFSET, Integer.BYTES).asByteBuffer().getInt();

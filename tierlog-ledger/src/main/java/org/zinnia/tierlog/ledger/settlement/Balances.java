@@ -39,7 +39,11 @@ final class Balances {
 
   /** Returns the account of {@code member} with {@code key}, or null if it is unknown or frozen. */
   @Nullable AccountRow findAccount(State state, int member, long key) {
-    return member >= 0 && member < isActive.length && isActive[member] ? findRow(state, key) : null;
+    return isActive(member) ? findRow(state, key) : null;
+  }
+
+  boolean isActive(int member) {
+    return member >= 0 && member < isActive.length && isActive[member];
   }
 
   static @Nullable AccountRow findRow(State state, long key) {

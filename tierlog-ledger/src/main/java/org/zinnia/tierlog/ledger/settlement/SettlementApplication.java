@@ -22,9 +22,10 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.runtime.FastPath;
 
 /** Dispatches the ledger's instructions and hooks to their rules. */
-final class SettlementApplication implements Application {
+final class SettlementApplication implements Application, FastPath {
   /** Indexed by {@link Outcome#getCode}, as an unsigned number. */
   private static final OutcomeCode[] OUTCOME_CODES = new OutcomeCode[Schema.MAX_ID + 1];
 
@@ -46,6 +47,7 @@ final class SettlementApplication implements Application {
   private final AccountRules accounts;
   private final TransferRules transfers;
   private final ReservationRules reservations;
+  private final FastPath fastPath;
 
   SettlementApplication(ApplicationConfiguration configuration) {
     Balances balances = new Balances(configuration);
@@ -54,6 +56,7 @@ final class SettlementApplication implements Application {
     accounts = new AccountRules(settings, balances);
     transfers = new TransferRules(configuration, balances);
     reservations = new ReservationRules(settings, balances);
+    fastPath = new PlainTransferFastPath(balances);
   }
 
   @Override
@@ -89,6 +92,12 @@ final class SettlementApplication implements Application {
             ? transfers.executePlain(context, instruction.member(), payload)
             : executeLedgerInstruction(instruction, context);
     return OUTCOME_CODES[outcome.getCode()];
+  }
+
+  @Override
+  public int executePrefix(
+      long firstIndex, int member, List<Bytes> payloads, FastPath.Context context) {
+    return fastPath.executePrefix(firstIndex, member, payloads, context);
   }
 
   /** Anyone can write a transfer that names another payer, so that has no event. */

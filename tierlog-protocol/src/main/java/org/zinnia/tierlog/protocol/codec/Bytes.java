@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.protocol.codec;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Bytes {
   public static final Bytes EMPTY = wrap(new byte[0]);
   private static final int MAX_PRINTED_BYTES = 32;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] array;
   private final int offset;
@@ -53,6 +58,11 @@ public final class Bytes {
 
   public byte getByte(int index) {
     return array[offset + Objects.checkIndex(index, length)];
+  }
+
+  /** Reads 8 big-endian bytes. */
+  public long getLong(int index) {
+    return (long) LONG.get(array, offset + Objects.checkIndex(index, length - Long.BYTES + 1));
   }
 
   public Bytes slice(int start, int sliceLength) {

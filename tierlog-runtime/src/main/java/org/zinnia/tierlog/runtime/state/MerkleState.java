@@ -113,6 +113,40 @@ public final class MerkleState {
     return previous;
   }
 
+  /**
+   * Moves a positive {@code amount} between two different rows of a table with keys of 8 bytes. It
+   * changes nothing and returns false unless both values are compact and at least 0, before and
+   * after.
+   */
+  public boolean tryMoveAmount(Table table, long sourceKey, long targetKey, long amount) {
+    RowPage source = findPage(table, sourceKey);
+    RowPage target = findPage(table, targetKey);
+    if (source == null || target == null || sourceKey == targetKey) {
+      return false;
+    }
+    int sourceOffset = source.findCompactOffset(RowPage.getSlot(sourceKey));
+    int targetOffset = target.findCompactOffset(RowPage.getSlot(targetKey));
+    if (sourceOffset < 0 || targetOffset < 0) {
+      return false;
+    }
+    long sourceValue = source.getCompactLong(sourceOffset);
+    long targetValue = target.getCompactLong(targetOffset);
+    if (sourceValue < amount || targetValue < 0 || !LongCodec.isCompact(targetValue + amount)) {
+      return false;
+    }
+    if (source.isFrozen()) {
+      source = copyPage(table, source);
+    }
+    if (source.getStemTag() == target.getStemTag()) {
+      target = source;
+    } else if (target.isFrozen()) {
+      target = copyPage(table, target);
+    }
+    source.setCompactLong(sourceOffset, sourceValue - amount);
+    target.setCompactLong(targetOffset, targetValue + amount);
+    return true;
+  }
+
   /** Schedules {@code key} for {@link #loadPrefetches}. */
   public void addPrefetch(Table table, long key) {
     cache.addPrefetch(table, key);
@@ -177,6 +211,11 @@ public final class MerkleState {
     unlinkedPages.computeIfAbsent(table.id(), _ -> new ArrayList<>()).add(page);
     cache.replacePage(frozen, page);
     return page;
+  }
+
+  private @Nullable RowPage findPage(Table table, long key) {
+    RowPage page = cache.findPage(table, key);
+    return page == null ? findPage(table, LongCodec.encodeKey(key)) : page;
   }
 
   private @Nullable RowPage findPage(Table table, byte[] key) {
