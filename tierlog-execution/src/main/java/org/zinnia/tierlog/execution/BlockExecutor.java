@@ -63,6 +63,9 @@ public final class BlockExecutor {
   /** Null while blocks below the stored snapshot are repeated. */
   private EventStore.@Nullable Writer eventWriter;
 
+  /** Stays in the CPU's cache, unlike a new array for each batch. */
+  private byte[] batchBuffer = new byte[0];
+
   private int checkedBoundaryCount;
   private long certifiedHeight;
   private boolean isStarted;
@@ -219,13 +222,22 @@ public final class BlockExecutor {
   private void executeInstructions(CommittedBlock block) {
     bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
     ExecutionState.HashedOutcomes outcomes =
-        state.executeBlock(block.getCheckpoint(), new BlockContents(log, block)::forEachRun);
+        state.executeBlock(
+            block.getCheckpoint(),
+            visitor -> new BlockContents(log, block).forEachRun(this::getBatchBuffer, visitor));
     if (eventWriter != null && !state.getEvents().isEmpty()) {
       uncertifiedEvents.put(block.getHeight(), state.getEvents());
     }
     if (outcomes != null) {
       uncertifiedOutcomes.put(block.getHeight(), outcomes);
     }
+  }
+
+  private byte[] getBatchBuffer(int length) {
+    if (batchBuffer.length < length) {
+      batchBuffer = new byte[length];
+    }
+    return batchBuffer;
   }
 
   private ExecutionSnapshot publishSnapshot(ProposalRef block) {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -102,13 +103,13 @@ final class AppendRing {
   }
 
   /** Returns null unless the ring has the whole range. */
-  @Nullable Bytes findRange(String name, long offset, int length) {
+  @Nullable Bytes findRange(String name, long offset, int length, IntFunction<byte[]> allocator) {
     for (Extent extent : extents) {
       if (extent.name().equals(name)
           && !extent.equals(truncatedExtent)
           && offset >= extent.startOffset()
           && offset + length <= extent.endOffset()) {
-        return copyRange(extent.baseAddress() + offset, length);
+        return copyRange(extent.baseAddress() + offset, length, allocator);
       }
     }
     return null;
@@ -131,20 +132,20 @@ final class AppendRing {
     extents = List.of();
   }
 
-  private @Nullable Bytes copyRange(long address, int length) {
+  private @Nullable Bytes copyRange(long address, int length, IntFunction<byte[]> allocator) {
     reuseLock.readLock().lock();
     try {
       if (address < oldestAddress) {
         return null;
       }
-      byte[] array = new byte[length];
+      byte[] array = allocator.apply(length);
       for (int start = 0; start < length; ) {
         int index = (int) ((address + start) % chunkBytes);
         int count = Math.min(length - start, chunkBytes - index);
         getChunk(address + start).get(index, array, start, count);
         start += count;
       }
-      return Bytes.wrap(array);
+      return Bytes.wrap(array, 0, length);
     } finally {
       reuseLock.readLock().unlock();
     }

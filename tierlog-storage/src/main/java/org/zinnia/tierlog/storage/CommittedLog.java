@@ -3,6 +3,7 @@ package org.zinnia.tierlog.storage;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BelowHorizonException;
@@ -70,6 +71,10 @@ final class CommittedLog implements LogStore {
 
   /** Returns null if the record is damaged. */
   @Nullable LogRecord findRecord(long position) {
+    return findRecord(position, byte[]::new);
+  }
+
+  @Nullable LogRecord findRecord(long position, IntFunction<byte[]> allocator) {
     if (position == StoredBatch.ABSENT.position()) {
       throw new HistoryUnavailableException("a lost batch");
     }
@@ -77,7 +82,7 @@ final class CommittedLog implements LogStore {
     if (queued != null) {
       return queued;
     }
-    SegmentReader.Result result = reader.readRecord(position);
+    SegmentReader.Result result = reader.readRecord(position, allocator);
     return result == null ? null : result.record();
   }
 

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.FastReads;
@@ -71,8 +72,8 @@ final class DamageIsolator {
     return block;
   }
 
-  BatchRecord readBatch(long position) {
-    if (log.findRecord(position) instanceof BatchEntry(BatchRecord batch)) {
+  BatchRecord readBatch(long position, IntFunction<byte[]> allocator) {
+    if (log.findRecord(position, allocator) instanceof BatchEntry(BatchRecord batch)) {
       return batch;
     }
     isolateDamage(position);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -132,7 +133,12 @@ public final class FileDisk implements Disk {
 
   @Override
   public Bytes read(String name, long offset, int length) {
-    Bytes recent = ring.findRange(name, offset, length);
+    return read(name, offset, length, byte[]::new);
+  }
+
+  @Override
+  public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
+    Bytes recent = ring.findRange(name, offset, length, allocator);
     return recent == null ? readFile(name, offset, length) : recent;
   }
 

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /**
@@ -23,4 +24,9 @@ public interface FileSource {
 
   /** Reads {@code length} bytes, or fewer if the file ends before them or is missing. */
   Bytes read(String name, long offset, int length);
+
+  /** The result may be backed by an array from {@code allocator}, of at least {@code length}. */
+  default Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
+    return read(name, offset, length);
+  }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -35,8 +36,13 @@ public abstract class ForwardingDisk implements Disk {
   }
 
   @Override
-  public Bytes read(String name, long offset, int length) {
-    return disk.read(name, offset, length);
+  public final Bytes read(String name, long offset, int length) {
+    return read(name, offset, length, byte[]::new);
+  }
+
+  @Override
+  public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
+    return disk.read(name, offset, length, allocator);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.storage;
 
 import java.nio.ByteBuffer;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -16,12 +17,20 @@ record SegmentReader(Disk disk) {
 
   /** Returns null if the record is missing or damaged. */
   @Nullable Result readRecord(long position) {
+    return readRecord(position, byte[]::new);
+  }
+
+  @Nullable Result readRecord(long position, IntFunction<byte[]> allocator) {
     Frame frame = readFrame(position);
     Bytes payload =
         frame == null
             ? null
-            : frame.readPayload(
-                disk, Positions.getFileName(position), Positions.getOffset(position));
+            : frame.verifyPayload(
+                disk.read(
+                    Positions.getFileName(position),
+                    Positions.getOffset(position) + Frame.getHeaderBytes(RecordStamp.BYTES),
+                    frame.payloadLength(),
+                    allocator));
     if (frame == null || payload == null) {
       return null;
     }

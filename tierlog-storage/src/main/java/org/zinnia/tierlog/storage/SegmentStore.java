@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.message.Horizon;
@@ -568,7 +569,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   @Override
   public BatchRecord readBatch(long position) {
-    return isolator.readBatch(position);
+    return readBatch(position, byte[]::new);
+  }
+
+  @Override
+  public BatchRecord readBatch(long position, IntFunction<byte[]> allocator) {
+    return isolator.readBatch(position, allocator);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -162,10 +163,10 @@ public final class TieredDisk extends ForwardingDisk {
   }
 
   @Override
-  public Bytes read(String name, long offset, int length) {
+  public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
     return isSealed(name) && ownSegments.isForeign(Positions.parseSegmentStart(name))
         ? Bytes.EMPTY
-        : tiers.read(name, offset, length);
+        : tiers.read(name, offset, length, allocator);
   }
 
   @Override
@@ -452,7 +453,13 @@ public final class TieredDisk extends ForwardingDisk {
 
     @Override
     public Bytes read(String name, long offset, int length) {
-      return readTier(name, disk -> disk.read(name, offset, length), bytes -> !bytes.isEmpty());
+      return read(name, offset, length, byte[]::new);
+    }
+
+    @Override
+    public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
+      return readTier(
+          name, disk -> disk.read(name, offset, length, allocator), bytes -> !bytes.isEmpty());
     }
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.storage;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
@@ -32,9 +33,9 @@ final class ObservedDisk extends ForwardingDisk {
   }
 
   @Override
-  public Bytes read(String name, long offset, int length) {
+  public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
     readCount++;
-    return disk.read(name, offset, length);
+    return disk.read(name, offset, length, allocator);
   }
 
   @Override

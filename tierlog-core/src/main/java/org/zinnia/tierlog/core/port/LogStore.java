@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.port;
 
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -23,6 +24,14 @@ public interface LogStore {
   CommittedBlock readBlock(long height);
 
   BatchRecord readBatch(long position);
+
+  /**
+   * Like {@link #readBatch(long)}, but the result may be backed by an array from {@code allocator},
+   * which returns one of at least the given length.
+   */
+  default BatchRecord readBatch(long position, IntFunction<byte[]> allocator) {
+    return readBatch(position);
+  }
 
   /**
    * Returns the spans in ascending order. The first one starts at the horizon, and the last one

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.runtime.testkit;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -83,14 +84,20 @@ public final class ApplicationTester {
             target -> {
               target.beginBlock(timestampMs, logSize + submissions.size());
               List<Instruction> instructions = new ArrayList<>();
+              List<byte[]> payloads = new ArrayList<>();
               for (Submission submission : submissions) {
+                payloads.add(submission.payload().toArray());
                 instructions.add(
                     new Instruction(
                         logSize + instructions.size(),
                         submission.member(),
-                        submission.payload().asByteBuffer().asReadOnlyBuffer()));
+                        ByteBuffer.wrap(payloads.getLast()).asReadOnlyBuffer()));
               }
               byte[] codes = target.executeInstructions(instructions);
+              if (!target.equals(runtime)) {
+                // A replica may reuse a payload's memory after the call.
+                payloads.forEach(payload -> Arrays.fill(payload, (byte) -1));
+              }
               return finishStep(target, codes, target.endBlock());
             });
     logSize += submissions.size();
