@@ -121,8 +121,8 @@ leader's backlog was 5.1 s instead of 4.4 s, and the outcome the same. The simul
 
 | | Change | State |
 |---|---|---|
-| 1 | A probe announces one blocked lane, in rotation | Commit `895d2e35`, not in the product. It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
-| 2 | Search only distinct certificates | Commit `e1561bfc`, not in the product |
+| 1 | A probe announces one blocked lane, in rotation | Commit `8983af38`, not in the product. It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
+| 2 | Search only distinct certificates | Commit `255261d2`, not in the product |
 | 3 | A replica sends one reminder in a period, for a lane that its id and a rotation select | Tried only. The reminder also verifies the certificate, so an overdue lane would need its own verification before a timeout vote |
 | 4 | Do not probe before the view has a certified block. Double the interval of repeated proposals | Not measured alone |
 | 5 | Log the cause of each timeout vote | Not built. Without it, another run cannot explain its first stall |

@@ -280,8 +280,8 @@ public final class Lane {
     if (certificate.isCommit()
         && !committee.isDiscarded(certificate.getView())
         && (certificate.getCommitted().height() > chain.getRoot().height()
-            || evidenceFinder.contradictsOrder(certificate.getCommitted()))) {
-      certificates.offer(new LaneCertificates.Source(sender, isFromHeader), certificate);
+            || evidenceFinder.contradictsOrder(certificate.getCommitted()))
+        && certificates.offer(new LaneCertificates.Source(sender, isFromHeader), certificate)) {
       markCertificatesChanged();
     }
   }

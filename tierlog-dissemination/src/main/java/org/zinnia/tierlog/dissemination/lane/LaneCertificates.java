@@ -22,6 +22,13 @@ public final class LaneCertificates {
   private static final int MAX_PER_SOURCE = 16;
 
   private final Map<Source, Deque<QuorumCertificate>> unverified = new LinkedHashMap<>();
+
+  /**
+   * How often each certificate occurs in {@link #unverified}. Searches use these keys, because all
+   * members may remind tier 2's leader of the same few certificates.
+   */
+  private final Map<QuorumCertificate, Integer> referenceCounts = new LinkedHashMap<>();
+
   private final Set<Source> rejectedSources = new HashSet<>();
   private final Deque<QuorumCertificate> verified = new ArrayDeque<>();
 
@@ -31,10 +38,22 @@ public final class LaneCertificates {
    */
   record Source(int member, boolean isFromHeader) {}
 
-  void offer(Source source, QuorumCertificate certificate) {
-    if (certificate.isCommit() && !rejectedSources.contains(source)) {
-      addBounded(unverified.computeIfAbsent(source, _ -> new ArrayDeque<>()), certificate);
+  /** Returns whether the set of distinct unverified certificates has changed. */
+  boolean offer(Source source, QuorumCertificate certificate) {
+    if (!certificate.isCommit() || rejectedSources.contains(source)) {
+      return false;
     }
+    Deque<QuorumCertificate> queue = unverified.computeIfAbsent(source, _ -> new ArrayDeque<>());
+    if (certificate.equals(queue.peekLast())) {
+      return false;
+    }
+    queue.add(certificate);
+    boolean isChanged = referenceCounts.merge(certificate, 1, Integer::sum) == 1;
+    if (queue.size() > MAX_PER_SOURCE) {
+      releaseReference(queue.removeFirst());
+      isChanged = true;
+    }
+    return isChanged;
   }
 
   public boolean isVerified(QuorumCertificate certificate) {
@@ -51,6 +70,7 @@ public final class LaneCertificates {
         (source, certificates) -> {
           if (certificates.contains(certificate)) {
             rejectedSources.add(source);
+            certificates.forEach(this::releaseReference);
           }
         });
     unverified.keySet().removeAll(rejectedSources);
@@ -61,16 +81,13 @@ public final class LaneCertificates {
    * not.
    */
   public @Nullable QuorumCertificate findHighest(Predicate<ProposalRef> filter) {
-    QuorumCertificate best = findHigher(verified, null, filter);
-    for (Deque<QuorumCertificate> certificates : unverified.values()) {
-      best = findHigher(certificates, best, filter);
-    }
-    return best;
+    QuorumCertificate highestVerified = findHigher(verified.reversed(), null, filter);
+    return findHigher(referenceCounts.keySet(), highestVerified, filter);
   }
 
   /** Returns the certificates of the batches that {@code filter} accepts, verified or not. */
   List<QuorumCertificate> listCertificates(Predicate<ProposalRef> filter) {
-    return Stream.concat(verified.stream(), unverified.values().stream().flatMap(Deque::stream))
+    return Stream.concat(verified.stream(), referenceCounts.keySet().stream())
         .filter(certificate -> filter.test(certificate.getCommitted()))
         .toList();
   }
@@ -81,14 +98,19 @@ public final class LaneCertificates {
     verified.removeIf(isOrdered);
     unverified.values().forEach(certificates -> certificates.removeIf(isOrdered));
     unverified.values().removeIf(Deque::isEmpty);
+    referenceCounts.keySet().removeIf(isOrdered);
+  }
+
+  private void releaseReference(QuorumCertificate certificate) {
+    referenceCounts.computeIfPresent(certificate, (_, count) -> count == 1 ? null : count - 1);
   }
 
   private static @Nullable QuorumCertificate findHigher(
-      Deque<QuorumCertificate> certificates,
+      Iterable<QuorumCertificate> certificates,
       @Nullable QuorumCertificate initial,
       Predicate<ProposalRef> filter) {
     QuorumCertificate best = initial;
-    for (QuorumCertificate certificate : certificates.reversed()) {
+    for (QuorumCertificate certificate : certificates) {
       ProposalRef committed = certificate.getCommitted();
       if ((best == null || committed.height() > best.getCommitted().height())
           && filter.test(committed)) {

@@ -2,8 +2,6 @@ package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -26,6 +24,9 @@ final class StatusProbe {
   /** The commit certificates whose batches the leader held at the last check. */
   private List<QuorumCertificate> awaited = List.of();
 
+  /** The index in {@link #awaited} of the certificate that was examined last. */
+  private int awaitedIndex = -1;
+
   StatusProbe(StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes, StatusTable statuses) {
     this.outbox = outbox;
     this.periodMs = epoch.getTiming().hubTimeoutMs();
@@ -38,14 +39,29 @@ final class StatusProbe {
     if (!link.isLeader() || !nextCheck.restartIfExpired(periodMs)) {
       return;
     }
-    Set<Integer> blockingMembers = new TreeSet<>();
-    awaited.forEach(certificate -> blockingMembers.addAll(announceIfBlocked(certificate)));
+    List<Integer> blockingMembers = announceNextBlockedLane();
     link.requestStatuses(blockingMembers);
     // After a probe one check is skipped, in which the answers and the batches arrive.
     awaited =
         blockingMembers.isEmpty()
             ? lanes.stream().map(Lane::getCommitted).filter(Objects::nonNull).toList()
             : List.of();
+  }
+
+  /**
+   * Announces one certificate at most, and returns its recipients. After a stall all lanes appear
+   * blocked, and a message for each lane and member would delay the statuses that unblock them. See
+   * journal/bug-800-collapse-at-1000-members.md.
+   */
+  private List<Integer> announceNextBlockedLane() {
+    for (int count = 0; count < awaited.size(); count++) {
+      awaitedIndex = (awaitedIndex + 1) % awaited.size();
+      List<Integer> members = announceIfBlocked(awaited.get(awaitedIndex));
+      if (!members.isEmpty()) {
+        return members;
+      }
+    }
+    return List.of();
   }
 
   /** Returns the members that have been sent {@code certificate}. */
