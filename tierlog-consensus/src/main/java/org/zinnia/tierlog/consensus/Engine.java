@@ -463,10 +463,12 @@ public final class Engine {
     if (canLead && getLeader() == config.self()) {
       pollKeepalive();
     }
-    boolean isTimeoutVoteDue = pollTimeout();
+    TimeoutCause timeoutCause = pollTimeout();
     if (!wasPaused && recovery.maySendTimeoutVote()) {
-      pacemaker.poll(isTimeoutVoteDue, this::getProgress);
-      if (!isTimeoutVoteDue && recovery.isRecovered()) {
+      if (pacemaker.poll(timeoutCause != null, this::getProgress) && timeoutCause != null) {
+        host.onTimeoutVoteSent(pacemaker.getRound(), timeoutCause);
+      }
+      if (timeoutCause == null && recovery.isRecovered()) {
         transfer.poll(this::getProgress);
       }
     }
@@ -484,8 +486,8 @@ public final class Engine {
     }
   }
 
-  /** Returns whether this validator has given up on the current round. */
-  private boolean pollTimeout() {
+  /** Returns why this validator has given up on the current round, or null if it has not. */
+  private @Nullable TimeoutCause pollTimeout() {
     if (!followsEarlierEpoch && recovery.isStarting()) {
       // Validators that have started together cannot vote yet, and a first leader may start later.
       if (recovery.getStage() != RecoveryStage.NONCE_COMMITTED) {
@@ -497,10 +499,15 @@ public final class Engine {
     }
     boolean isWorkOverdue = nonces.pollWatch(getLeader()) || host.isLeaderCensoring();
     boolean isLate = timer.pollLateness(isWorkOverdue, host.getMedianSyncMs());
-    boolean hasFailed = timer.pollSilence() || host.hasMisbehaved(getLeader());
-    return (isLate && (isWorkOverdue || !host.isBodyArriving()))
-        || (hasFailed && getView().round() == pacemaker.getRound())
-        || stepDown.hasLeaderResigned(pacemaker.getRound());
+    boolean isSilent = timer.pollSilence();
+    if ((isSilent || host.hasMisbehaved(getLeader()))
+        && getView().round() == pacemaker.getRound()) {
+      return isSilent ? TimeoutCause.SILENCE : TimeoutCause.MISBEHAVIOR;
+    }
+    if (isLate && (isWorkOverdue || !host.isBodyArriving())) {
+      return isWorkOverdue ? TimeoutCause.OVERDUE_WORK : TimeoutCause.LATE_COMMIT;
+    }
+    return stepDown.hasLeaderResigned(pacemaker.getRound()) ? TimeoutCause.RESIGNATION : null;
   }
 
   private void checkInvariants() {

@@ -46,6 +46,9 @@ public interface EngineHost extends RecoveryHost {
   /** Reports that a vote is being sent to the leader. */
   default void onVoteSent(EngineMessage.Vote vote) {}
 
+  /** Reports that this validator has begun to send a timeout vote about {@code round}. */
+  default void onTimeoutVoteSent(long round, TimeoutCause cause) {}
+
   /** Reports that a vote given to {@link Engine#onForwardedVote} is invalid. */
   default void onInvalidForwardedVote(int member) {}
 

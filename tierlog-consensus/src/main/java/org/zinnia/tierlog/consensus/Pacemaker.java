@@ -97,14 +97,18 @@ final class Pacemaker {
     return signature == null ? null : new TimeoutCertificate(statement, signature);
   }
 
-  /** Seeks a leader for a round without one, and sends the timeout vote while that is due. */
-  void poll(boolean isTimeoutVoteDue, Supplier<Progress> progress) {
+  /**
+   * Seeks a leader for a round without one, and sends the timeout vote while that is due. Returns
+   * whether that vote is the round's first, or the first after a stable period.
+   */
+  boolean poll(boolean isTimeoutVoteDue, Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
         roundStartSweep = new CandidateSweep(config, peers, clock, round);
       }
       roundStartSweep.poll(() -> new EngineMessage.RoundStart(progress.get()));
     }
+    boolean isNewVote = isTimeoutVoteDue && timeoutVoteSweep == null;
     if (isTimeoutVoteDue) {
       lastTimeoutMs = clock.getNowMs();
       if (timeoutVoteSweep == null) {
@@ -113,6 +117,7 @@ final class Pacemaker {
       timeoutVoteSweep.poll(
           () -> new EngineMessage.TimeoutVote(round, getTimeoutVoteSignature(), progress.get()));
     }
+    return isNewVote;
   }
 
   private Bytes getTimeoutVoteSignature() {

@@ -59,6 +59,9 @@ final class Proposer {
 
   private long committedHeight;
 
+  /** The number of retransmissions since the last certificate. */
+  private int retransmissionCount;
+
   /** Whether {@code justify} commits a block, and has not been sent. */
   private boolean isAnnouncementDue;
 
@@ -132,7 +135,8 @@ final class Proposer {
     uncertified.headMap(height, true).clear();
     pacer.onCertificate(pending.proposedAtMs());
     clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().proposal());
-    nextRetransmission.restart(config.getRetransmissionMs());
+    retransmissionCount = 0;
+    nextRetransmission.restart(config.computeRetransmissionMs(0));
     if (justify.isCommit()) {
       recordCommit(justify);
     }
@@ -201,7 +205,8 @@ final class Proposer {
       if (config.mayIdle() && justify.getView().equals(view) && nextHeartbeat.hasExpired()) {
         sendHeartbeat(justify);
       }
-    } else if (nextRetransmission.restartIfExpired(config.getRetransmissionMs())) {
+    } else if (nextRetransmission.hasExpired()) {
+      nextRetransmission.restart(config.computeRetransmissionMs(++retransmissionCount));
 
       // A certificate for the newest proposal covers the others. A voter can fetch a missing batch,
       // but the members of a dead hub lack every block in flight.
@@ -247,7 +252,7 @@ final class Proposer {
     EngineMessage.Propose message = new EngineMessage.Propose(proposal, viewCertificate);
     VoteStatement statement = proposal.createVoteStatement();
     if (uncertified.isEmpty()) {
-      nextRetransmission.restart(config.getRetransmissionMs());
+      nextRetransmission.restart(config.computeRetransmissionMs(0));
     }
     tip = proposal.getRef();
     isAnnouncementDue = false;

@@ -9,6 +9,7 @@ import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.EngineHost;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.RecoveryStage;
+import org.zinnia.tierlog.consensus.TimeoutCause;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
@@ -132,6 +133,15 @@ public abstract class TierHost implements EngineHost {
   @Override
   public final void onStageChange(RecoveryStage stage) {
     services.diskTrust().onStageChange(engine, stage);
+  }
+
+  @Override
+  public final void onTimeoutVoteSent(long round, TimeoutCause cause) {
+    services.timeoutVoteListener().onTimeoutVote(engine, round, describeCause(cause));
+  }
+
+  protected String describeCause(TimeoutCause cause) {
+    return cause.getDescription();
   }
 
   @Override

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.service.DiskTrust;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.SyncQueue;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
 /**
@@ -28,4 +29,10 @@ public record TierServices(
     DiskMonitor diskMonitor,
     ClockMonitor clockMonitor,
     MisbehaviorRecord misbehavior,
-    Consumer<Checkpoint> lockListener) {}
+    Consumer<Checkpoint> lockListener,
+    TimeoutVoteListener timeoutVoteListener) {
+  /** Is told why this replica gives up on a round. */
+  public interface TimeoutVoteListener {
+    void onTimeoutVote(EngineId engine, long round, String cause);
+  }
+}

@@ -75,7 +75,12 @@ final class EpochRuntime {
         new Mempool(services.clock(), services.outbox(), epoch, lanes.get(ownLane), load, counters);
     LaneEnvironment environment =
         new LaneEnvironment(
-            epoch, lanes, exemption, services.diskTrust()::inspectBatch, topLayer::isCatchingUp);
+            epoch,
+            lanes,
+            exemption,
+            services.diskTrust()::inspectBatch,
+            topLayer::isCatchingUp,
+            topLayer::isLeadingThroughHubs);
 
     this.dissemination =
         new Dissemination(

@@ -166,7 +166,8 @@ public final class Replica {
             diskMonitor,
             clockMonitor,
             misbehavior,
-            replySigner::onLockSynced);
+            replySigner::onLockSynced,
+            listener::onTimeoutVote);
     this.states = states;
     this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
     this.sync =

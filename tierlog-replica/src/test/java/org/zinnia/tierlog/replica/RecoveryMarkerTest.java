@@ -49,7 +49,8 @@ class RecoveryMarkerTest {
             fixture.diskMonitor,
             fixture.clockMonitor,
             fixture.misbehavior,
-            _ -> {});
+            _ -> {},
+            (_, _, _) -> {});
     var _ =
         new EpochRuntime(
             services,

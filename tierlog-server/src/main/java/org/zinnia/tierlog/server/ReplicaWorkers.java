@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.server.api.LogService;
@@ -164,6 +165,11 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     hooks.onSaved(checkpoint);
     service.onSaved(checkpoint);
     timers.updateTracker(tracker -> tracker.onSaved(checkpoint.order().checkpoint().height()));
+  }
+
+  @Override
+  public void onTimeoutVote(EngineId engine, long round, String cause) {
+    StatusLog.logTimeoutVote(engine, round, cause);
   }
 
   @Override

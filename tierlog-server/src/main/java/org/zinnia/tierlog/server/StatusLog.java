@@ -4,6 +4,8 @@ import java.lang.System.Logger;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -88,6 +90,15 @@ final class StatusLog {
     logFaultChange("disk", before.diskFault(), after.diskFault());
     logFaultChange("execution", before.executionFault(), after.executionFault());
     logFaultChange("clock", before.clockFault(), after.clockFault());
+  }
+
+  static void logTimeoutVote(EngineId engine, long round, String cause) {
+    String chain = engine.isTopLayer() ? "tier 2" : "lane " + engine.lane();
+    long roundInTerm = new View(round, 0).getRoundInTerm();
+    logEvent(
+        "timeout_vote",
+        "timeout vote in round " + roundInTerm + " of " + chain + ": " + cause,
+        Map.of("chain", chain, "round", roundInTerm, "cause", cause));
   }
 
   static Optional<LogEvent> findHistoryEvent(ReplicaStatus before, ReplicaStatus after) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.function.LongSupplier;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
@@ -58,6 +59,9 @@ public interface ReplicaListener {
 
   /** Reports a message that no correct replica sends. It has been ignored. */
   void onMisbehavior(int member, String cause);
+
+  /** Reports that this replica has begun to send a timeout vote about {@code round}. */
+  default void onTimeoutVote(EngineId engine, long round, String cause) {}
 
   /** Returns whether the application jar with that hash is installed. */
   default boolean hasApplicationJar(Hash jarSha256) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.dissemination.lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.LaneStatus;
@@ -30,6 +31,7 @@ public final class Lane {
   private final EvidenceFinder evidenceFinder;
   private final TransferProgress transferProgress;
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
+  private IntConsumer forgerListener = _ -> {};
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
   private @Nullable QuorumCertificate committed;
@@ -196,11 +198,26 @@ public final class Lane {
       certificates.addVerified(certificate);
       followView(certificate.getView());
     } else {
-      certificates.reject(certificate);
+      certificates.reject(certificate).stream()
+          .filter(source -> !source.isFromHeader())
+          .forEach(source -> forgerListener.accept(source.member()));
       awaited = null;
       markCertificatesChanged();
     }
     return isValid;
+  }
+
+  /** Has {@code listener} see each member that has itself sent an invalid certificate. */
+  void setForgerListener(IntConsumer listener) {
+    forgerListener = listener;
+  }
+
+  /** Ignores the certificates of a forger, which would otherwise cost a pairing in each lane. */
+  void rejectSender(int member) {
+    if (certificates.rejectSource(new LaneCertificates.Source(member, false))) {
+      awaited = null;
+      markCertificatesChanged();
+    }
   }
 
   /** Follows the lane's tip in a committed block. */
@@ -281,7 +298,10 @@ public final class Lane {
         && !committee.isDiscarded(certificate.getView())
         && (certificate.getCommitted().height() > chain.getRoot().height()
             || evidenceFinder.contradictsOrder(certificate.getCommitted()))
-        && certificates.offer(new LaneCertificates.Source(sender, isFromHeader), certificate)) {
+        && certificates.offer(
+            new LaneCertificates.Source(sender, isFromHeader),
+            isFromHeader || committee.contains(sender),
+            certificate)) {
       markCertificatesChanged();
     }
   }

@@ -38,8 +38,13 @@ public final class LaneCertificates {
    */
   record Source(int member, boolean isFromHeader) {}
 
-  /** Returns whether the set of distinct unverified certificates has changed. */
-  boolean offer(Source source, QuorumCertificate certificate) {
+  /**
+   * Returns whether the set of distinct unverified certificates has changed.
+   *
+   * @param isSupplier whether {@code source} supplies this lane. Any member may send a reminder, so
+   *     only the latest certificate of each other source is kept.
+   */
+  boolean offer(Source source, boolean isSupplier, QuorumCertificate certificate) {
     if (!certificate.isCommit() || rejectedSources.contains(source)) {
       return false;
     }
@@ -49,9 +54,8 @@ public final class LaneCertificates {
     }
     queue.add(certificate);
     boolean isChanged = referenceCounts.merge(certificate, 1, Integer::sum) == 1;
-    if (queue.size() > MAX_PER_SOURCE) {
-      releaseReference(queue.removeFirst());
-      isChanged = true;
+    if (queue.size() > (isSupplier ? MAX_PER_SOURCE : 1)) {
+      isChanged |= releaseReference(queue.removeFirst());
     }
     return isChanged;
   }
@@ -64,16 +68,25 @@ public final class LaneCertificates {
     addBounded(verified, certificate);
   }
 
-  /** Forgets a certificate that failed verification, and ignores whoever offered it from now on. */
-  public void reject(QuorumCertificate certificate) {
-    unverified.forEach(
-        (source, certificates) -> {
-          if (certificates.contains(certificate)) {
-            rejectedSources.add(source);
-            certificates.forEach(this::releaseReference);
-          }
-        });
-    unverified.keySet().removeAll(rejectedSources);
+  /** Rejects and returns the sources of a certificate that has failed verification. */
+  List<Source> reject(QuorumCertificate certificate) {
+    List<Source> sources =
+        unverified.entrySet().stream()
+            .filter(entry -> entry.getValue().contains(certificate))
+            .map(Map.Entry::getKey)
+            .toList();
+    sources.forEach(this::rejectSource);
+    return sources;
+  }
+
+  /** Ignores {@code source} from now on, and returns whether any of its certificates was kept. */
+  boolean rejectSource(Source source) {
+    rejectedSources.add(source);
+    Deque<QuorumCertificate> certificates = unverified.remove(source);
+    if (certificates != null) {
+      certificates.forEach(this::releaseReference);
+    }
+    return certificates != null;
   }
 
   /**
@@ -101,8 +114,11 @@ public final class LaneCertificates {
     referenceCounts.keySet().removeIf(isOrdered);
   }
 
-  private void releaseReference(QuorumCertificate certificate) {
-    referenceCounts.computeIfPresent(certificate, (_, count) -> count == 1 ? null : count - 1);
+  /** Returns whether that was the last reference to {@code certificate}. */
+  private boolean releaseReference(QuorumCertificate certificate) {
+    return referenceCounts.computeIfPresent(
+            certificate, (_, count) -> count == 1 ? null : count - 1)
+        == null;
   }
 
   private static @Nullable QuorumCertificate findHigher(

@@ -13,10 +13,13 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * @param lanes all of them, by index
  * @param batchInspector sees the header of each batch before it is stored
  * @param isCatchingUp whether the replica is so far behind that it neither relays nor judges
+ * @param isRepairUrgent whether the replica leads tier 2 of a large membership, so that all members
+ *     wait for any batch that it lacks
  */
 public record LaneEnvironment(
     Epoch epoch,
     List<Lane> lanes,
     RelayExemption exemption,
     Consumer<Proposal> batchInspector,
-    BooleanSupplier isCatchingUp) {}
+    BooleanSupplier isCatchingUp,
+    BooleanSupplier isRepairUrgent) {}

@@ -222,8 +222,9 @@ final class LaneRepair {
    * Sends a request if one is due.
    *
    * @param voter this replica's engine of the lane, if it has one
+   * @param isUrgent see {@link LaneEnvironment#isRepairUrgent}
    */
-  void poll(@Nullable LaneVoter voter, boolean isCatchingUp) {
+  void poll(@Nullable LaneVoter voter, boolean isCatchingUp, boolean isUrgent) {
     ProposalRef neededForVote = voter == null ? null : voter.getMissingProposal();
     offers
         .entrySet()
@@ -257,7 +258,7 @@ final class LaneRepair {
     }
     isViewChangeWaiting = !liveHolders.isEmpty();
     if (missing != null
-        && (isFetchDue(isCatchingUp) || isViewChangeWaiting)
+        && (isFetchDue(isCatchingUp, isUrgent) || isViewChangeWaiting)
         && fetcher.pollReady()
         && (proof == null || verifyProof(proof))) {
       sendRequest(
@@ -269,16 +270,16 @@ final class LaneRepair {
    * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a relay
    * parent that is still delivering the batches below the missing one gets more time.
    */
-  private boolean isFetchDue(boolean isCatchingUp) {
+  private boolean isFetchDue(boolean isCatchingUp, boolean isUrgent) {
     // A relay parent that has passed the batch, or is paused, does not have it in its queue.
     if (isCatchingUp || pushedHeight >= Objects.requireNonNull(oldestMissing).height()) {
       return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
     }
     long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
     long silentSinceMs = isRelayBehind ? pushedMs : Math.max(missingSinceMs, pushedMs);
+    long maxLagMs = isUrgent ? timing.repairDelayMs() : MAX_LAG_FACTOR * delayMs;
     return clock.isDue(chunkDeadlineMs)
-        && clock.isDue(
-            Math.min(silentSinceMs + delayMs, missingSinceMs + MAX_LAG_FACTOR * delayMs));
+        && clock.isDue(Math.min(silentSinceMs + delayMs, missingSinceMs + maxLagMs));
   }
 
   private @Nullable QuorumCertificate findMissingCommit() {

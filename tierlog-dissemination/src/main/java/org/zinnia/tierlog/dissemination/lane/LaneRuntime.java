@@ -90,6 +90,8 @@ final class LaneRuntime {
             topologies::mayBypassHub,
             peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
     lane.addOrderListener(this::onOrdered);
+    lane.setForgerListener(
+        member -> environment.lanes().forEach(other -> other.rejectSender(member)));
   }
 
   BatchPublisher createPublisher(Keyring keys, List<RelayTopologyHistory> topologiesByLane) {
@@ -214,7 +216,7 @@ final class LaneRuntime {
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
-    repair.poll(voter, isCatchingUp);
+    repair.poll(voter, isCatchingUp, environment.isRepairUrgent().getAsBoolean());
   }
 
   private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {

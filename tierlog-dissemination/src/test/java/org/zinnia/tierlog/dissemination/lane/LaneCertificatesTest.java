@@ -21,7 +21,7 @@ class LaneCertificatesTest {
   @Test
   void aSearchVisitsACertificateOnceWhateverItsSourceCount() {
     for (int member = 0; member < 1000; member++) {
-      certificates.offer(new Source(member, false), first);
+      certificates.offer(new Source(member, false), true, first);
     }
     AtomicInteger visitCount = new AtomicInteger();
 
@@ -32,14 +32,14 @@ class LaneCertificatesTest {
 
   @Test
   void aCertificateIsKeptUntilAllItsSourcesAreRejected() {
-    certificates.offer(new Source(1, false), first);
-    certificates.offer(new Source(2, false), first);
+    certificates.offer(new Source(1, false), true, first);
+    certificates.offer(new Source(2, false), true, first);
 
-    certificates.offer(new Source(1, false), second);
+    certificates.offer(new Source(1, false), true, second);
     certificates.reject(second);
     assertThat(certificates.findHighest(_ -> true)).isEqualTo(first);
 
-    certificates.offer(new Source(2, false), second);
+    certificates.offer(new Source(2, false), true, second);
     certificates.reject(second);
     assertThat(certificates.findHighest(_ -> true)).isNull();
   }

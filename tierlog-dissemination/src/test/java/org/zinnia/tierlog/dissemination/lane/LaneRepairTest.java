@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -38,6 +39,7 @@ class LaneRepairTest {
           .filter(member -> member != relayParent && member != lane.getLeader())
           .findFirst()
           .orElseThrow();
+  private boolean isRepairUrgent;
   private final Dissemination dissemination =
       new Dissemination(
           fixture.clock,
@@ -46,7 +48,12 @@ class LaneRepairTest {
           fixture.store,
           fixture.misbehavior,
           new LaneEnvironment(
-              epoch, fixture.lanes, new RelayExemption(1, () -> false), _ -> {}, () -> false));
+              epoch,
+              fixture.lanes,
+              new RelayExemption(1, () -> false),
+              _ -> {},
+              () -> false,
+              () -> isRepairUrgent));
   private final Proposal first = createBatch(lane.getChain().getRoot());
   private final Proposal second = createBatch(first.getRef());
 
@@ -72,6 +79,49 @@ class LaneRepairTest {
     offerBatch(createBatch(second.getRef()));
 
     assertThat(isRequestSentAfter(0)).isTrue();
+  }
+
+  /** Bug 800: one slow relay parent of tier 2's leader delayed a lane for all members. */
+  @Test
+  void anUrgentRepairIgnoresALengthenedDelay() {
+    isRepairUrgent = true;
+    fetchFirstBatch();
+    deliverBatch(relayParent, first, /* isPulled= */ false);
+
+    offerBatch(second);
+
+    assertThat(isRequestSentAfter(repairDelayMs - 1)).isFalse();
+    assertThat(isRequestSentAfter(1)).isTrue();
+  }
+
+  /** Bug 800: each liar could cost tier 2's leader a pairing in each lane. */
+  @Test
+  void aForgerInOneLaneIsIgnoredInAll() {
+    Lane ownLane = fixture.lanes.get(epoch.getLane(0));
+    Proposal ownBatch =
+        fixture.cluster.createBatch(
+            ownLane.getIndex(), ownLane.getChain().getRoot(), BatchBody.EMPTY.getBatch());
+    QuorumCertificate forged = forgeCommit(first);
+    lane.offerCertificate(neighbor, false, forged);
+    ownLane.offerCertificate(neighbor, false, forgeCommit(ownBatch));
+
+    assertThat(lane.verifyCertificate(forged)).isFalse();
+
+    assertThat(ownLane.getCertificates().findHighest(_ -> true)).isNull();
+  }
+
+  @Test
+  void onlyTheLatestCertificateOfAMemberOutsideTheCommitteeIsKept() {
+    lane.offerCertificate(0, false, forgeCommit(first));
+    lane.offerCertificate(0, false, forgeCommit(second));
+
+    assertThat(lane.getCertificates().listCertificates(_ -> true))
+        .containsExactly(forgeCommit(second));
+  }
+
+  private QuorumCertificate forgeCommit(Proposal batch) {
+    return new QuorumCertificate(
+        fixture.cluster.certifyCommit(batch).statement(), AggregateSignature.NONE);
   }
 
   @Test

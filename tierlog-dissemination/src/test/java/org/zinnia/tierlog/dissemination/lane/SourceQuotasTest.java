@@ -38,7 +38,12 @@ class SourceQuotasTest {
           fixture.store,
           fixture.misbehavior,
           new LaneEnvironment(
-              epoch, fixture.lanes, new RelayExemption(1, () -> false), _ -> {}, () -> false));
+              epoch,
+              fixture.lanes,
+              new RelayExemption(1, () -> false),
+              _ -> {},
+              () -> false,
+              () -> false));
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {

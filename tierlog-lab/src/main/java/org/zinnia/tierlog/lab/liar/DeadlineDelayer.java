@@ -67,7 +67,9 @@ final class DeadlineDelayer extends Behavior {
   /** The order deadline must also cover the status, the wait for a block and its slow commit. */
   private int getStatusDelayMs() {
     Timing timing = context.getEpoch().getTiming();
-    return timing.orderDeadlineMs() - timing.blockTimeoutMs() - getBlockIntervalMs();
+    return timing.computeOrderDeadlineMs(context.getEpoch().getValidators().getSize())
+        - timing.blockTimeoutMs()
+        - getBlockIntervalMs();
   }
 
   private int getBlockIntervalMs() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -204,6 +205,49 @@ class HubTest {
     cluster.getScheduler().runFor(500);
 
     assertThat(reportedVotes.size()).isPositive().isEqualTo(Set.copyOf(reportedVotes).size());
+  }
+
+  /** Bug 800: the remedies for a late batch acted for each lane and each member. */
+  @Test
+  void theLeadersMessagesInAStallDoNotGrowWithTheLaneCount() {
+    Cluster cluster = startCluster(ClusterSpec.create(MEMBER_COUNT, 15, SPEC.network()));
+    cluster.getEpoch(0).getCommittees().stream()
+        .map(committee -> new StreamId(committee.getMembers().getFirst(), 1))
+        .forEach(stream -> cluster.addClient(stream, 50, 0));
+    cluster.getScheduler().runFor(1000);
+    List<Integer> reminderSenders = new ArrayList<>();
+    List<Integer> certificateReceivers = new ArrayList<>();
+    List<Long> repeatedHeights = new ArrayList<>();
+    List<Machine> paused =
+        cluster.getMachines().stream()
+            .filter(machine -> machine.getMember() % 5 < 2 && machine.getMember() != leader)
+            .toList();
+    paused.forEach(machine -> machine.setPaused(true));
+    cluster.getScheduler().runFor(400);
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.LaneCommit && machine.getMember() == leader) {
+              certificateReceivers.addAll(members);
+            } else if (message instanceof PeerMessage.LaneCommit
+                && List.copyOf(members).equals(List.of(leader))) {
+              reminderSenders.add(machine.getMember());
+            } else if (message instanceof PeerMessage.Agreement(EngineMessage.Propose propose)
+                && propose.getEngine().isTopLayer()) {
+              repeatedHeights.add(propose.proposal().getHeight());
+            }
+          }
+        });
+
+    cluster.getScheduler().runFor(2L * cluster.getEpoch(0).getTiming().orderReminderMs());
+
+    assertThat(reminderSenders.size()).isBetween(1, 4 * MEMBER_COUNT);
+    assertThat(certificateReceivers.size()).isLessThan(4 * MEMBER_COUNT);
+    assertThat(Collections.frequency(repeatedHeights, repeatedHeights.getFirst())).isLessThan(4);
+    paused.forEach(machine -> machine.setPaused(false));
+    new ProgressResumes(cluster).waitUntilSaved();
   }
 
   private static GroupBroadcast nameAllMembers(GroupBroadcast broadcast) {

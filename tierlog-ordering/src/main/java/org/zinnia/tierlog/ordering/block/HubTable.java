@@ -21,15 +21,18 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * The hubs through which one leader of tier 2 reaches the other replicas.
  *
  * <p>The leader cannot tell a lying hub from a lying member, so it blames nobody. A member that had
- * to bypass its hub is served directly until the next reset. A hub that is silent, or that most of
- * its group bypasses, is dropped. A new hub can delay a block, so each takes longer to be
- * appointed.
+ * to bypass its hub is served directly for a while, and for longer each time. A hub that is silent,
+ * or that most of its group bypasses, is dropped. A new hub can delay a block, so each takes longer
+ * to be appointed.
  */
 final class HubTable {
   static final int NO_HUB = -1;
 
   /** After this many block timeouts, all members return to their hubs. */
   private static final int RESET_INTERVAL_TIMEOUTS = 64;
+
+  /** A member's first bypass of a hub lasts this many block timeouts. */
+  private static final int FIRST_BYPASS_TIMEOUTS = 4;
 
   private static final int BACKOFF_FACTOR = 4;
 
@@ -44,9 +47,15 @@ final class HubTable {
   /** The leader sends to {@code hub}, or with {@link #NO_HUB} to each of {@code members}. */
   record Route(int hub, List<Integer> members) {}
 
+  /** A member is served directly for {@code durationMs}, until {@code endMs}. */
+  private record Bypass(long durationMs, long endMs) {}
+
   private static final class Group {
     final List<Integer> members;
     final Set<Integer> bypassingMembers = new TreeSet<>();
+
+    /** By member: its latest bypass of the present hub, which may have ended. */
+    final Map<Integer, Bypass> bypasses = new HashMap<>();
 
     /** The members whose votes for the last proposal the hub may deliver. */
     final Set<Integer> routedMembers = new TreeSet<>();
@@ -106,6 +115,8 @@ final class HubTable {
         dropHub(group);
       } else if (isResetDue) {
         clearBypasses(group);
+      } else {
+        endExpiredBypasses(group);
       }
       group.routedMembers.clear();
       if (group.hub != NO_HUB) {
@@ -138,8 +149,30 @@ final class HubTable {
   /** Reports that {@code member} has sent directly what no hub has delivered. */
   void onBypass(int member) {
     Group group = groupsByMember.get(member);
-    if (group != null && member != group.hub && clock.getNowMs() >= group.oldRoutesEndMs) {
-      group.bypassingMembers.add(member);
+    long nowMs = clock.getNowMs();
+    if (group == null || member == group.hub || nowMs < group.oldRoutesEndMs) {
+      return;
+    }
+    Bypass previous = group.bypasses.get(member);
+    // Answers to the last direct proposals may still arrive after a member's return.
+    boolean isReturning =
+        previous != null && group.hub != NO_HUB && nowMs - previous.endMs() < timing.hubTimeoutMs();
+    if (!isReturning && group.bypassingMembers.add(member)) {
+      long durationMs =
+          previous == null
+              ? (long) FIRST_BYPASS_TIMEOUTS * timing.blockTimeoutMs()
+              : BACKOFF_FACTOR * previous.durationMs();
+      group.bypasses.put(member, new Bypass(durationMs, nowMs + durationMs));
+    }
+  }
+
+  /** Most bypasses follow a pause of the member or of its hub, and would otherwise accumulate. */
+  private void endExpiredBypasses(Group group) {
+    long nowMs = clock.getNowMs();
+    for (Map.Entry<Integer, Bypass> entry : group.bypasses.entrySet()) {
+      if (entry.getValue().endMs() <= nowMs && group.bypassingMembers.remove(entry.getKey())) {
+        entry.setValue(new Bypass(entry.getValue().durationMs(), nowMs));
+      }
     }
   }
 
@@ -165,7 +198,9 @@ final class HubTable {
       dropHub(group);
       group.routedMembers.clear();
     } else {
+      // Finding an invalid share is expensive, so this bypass lasts until the next reset.
       group.bypassingMembers.add(member);
+      group.bypasses.remove(member);
     }
   }
 
@@ -192,6 +227,7 @@ final class HubTable {
 
   private void clearBypasses(Group group) {
     group.bypassingMembers.clear();
+    group.bypasses.clear();
     group.oldRoutesEndMs = clock.getNowMs() + timing.hubTimeoutMs();
   }
 

@@ -35,19 +35,31 @@ final class InclusionMonitor {
   private final Timing timing;
   private final List<Lane> lanes;
   private final BlockChain chain;
-  private final List<LaneQueue> queues;
+
+  /** By lane: its unordered commits, oldest first. The lane's window bounds them. */
+  private final List<Deque<Commit>> commitsByLane;
 
   /** By the class of the reports, so that a liar's reports cannot restart the time of others. */
   private final Map<Class<?>, ReportTimer> reportTimers = new HashMap<>();
+
+  private final int deadlineMs;
+
+  private final Deadline nextAssignedReminder;
+
+  /** Shared by the lanes other than {@link #assignedLane}. */
+  private final Deadline nextUnassignedReminder;
+
+  /**
+   * The lane of which this replica always reminds the leader. After a stall all lanes are late, and
+   * a reminder for each lane from each member would overload the leader.
+   */
+  private final int assignedLane;
 
   private @Nullable View view;
 
   private record ReportTimer(int reportCount, long sinceMs, Deadline nextReminder) {}
 
   private record Commit(QuorumCertificate certificate, long sinceMs) {}
-
-  /** The unordered commits of one lane, oldest first. The lane's window bounds them. */
-  private record LaneQueue(Deque<Commit> commits, Deadline nextReminder) {}
 
   InclusionMonitor(
       StepClock clock, Outbox outbox, Epoch epoch, List<Lane> lanes, BlockChain chain) {
@@ -57,10 +69,12 @@ final class InclusionMonitor {
     this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.chain = chain;
-    this.queues =
-        Stream.generate(() -> new LaneQueue(new ArrayDeque<>(), new Deadline(clock)))
-            .limit(epoch.getLaneCount())
-            .toList();
+    this.deadlineMs = timing.computeOrderDeadlineMs(epoch.getValidators().getSize());
+    this.nextAssignedReminder = new Deadline(clock);
+    this.nextUnassignedReminder = new Deadline(clock);
+    this.assignedLane = Math.floorMod(outbox.getSelf(), epoch.getLaneCount());
+    this.commitsByLane =
+        Stream.<Deque<Commit>>generate(ArrayDeque::new).limit(epoch.getLaneCount()).toList();
   }
 
   /** Starts all times afresh in a new view, whose leader is not blamed for its predecessor. */
@@ -74,20 +88,37 @@ final class InclusionMonitor {
 
   /** Forgets the batches' times, while this replica is too far behind to judge. */
   void resetBatches() {
-    queues.forEach(queue -> queue.commits().clear());
+    commitsByLane.forEach(Deque::clear);
   }
 
-  /** Returns whether a committed batch is overdue. */
-  boolean pollBatches(int leader) {
-    boolean isOverdue = false;
-    for (int index = 0; index < lanes.size(); index++) {
-      isOverdue |= pollLane(lanes.get(index), queues.get(index), leader);
+  /** Returns a lane with an overdue committed batch, or null. */
+  @Nullable Lane pollBatches(int leader) {
+    Lane overdueLane = null;
+    // Members start at different lanes, so that their unassigned reminders differ too.
+    for (int offset = 0; offset < lanes.size(); offset++) {
+      Lane lane = lanes.get((assignedLane + offset) % lanes.size());
+      if (pollLane(lane, leader)
+          && overdueLane == null
+          && verifyCommit(lane, commitsByLane.get(lane.getIndex()).getFirst().certificate())) {
+        overdueLane = lane;
+      }
     }
-    return isOverdue;
+    return overdueLane;
   }
 
-  private boolean pollLane(Lane lane, LaneQueue queue, int leader) {
-    Deque<Commit> commits = queue.commits();
+  /**
+   * Most certificates are never verified, but no reminder or timeout vote rests on a forged one.
+   */
+  private boolean verifyCommit(Lane lane, QuorumCertificate certificate) {
+    boolean isValid = lane.verifyCertificate(certificate);
+    if (!isValid) {
+      commitsByLane.get(lane.getIndex()).clear();
+    }
+    return isValid;
+  }
+
+  private boolean pollLane(Lane lane, int leader) {
+    Deque<Commit> commits = commitsByLane.get(lane.getIndex());
     QuorumCertificate newest = lane.getCommitted();
     if (newest == null) {
       commits.clear();
@@ -106,10 +137,11 @@ final class InclusionMonitor {
     boolean isProposed =
         chain.getProposedTip(lane.getIndex()).height()
             >= commits.getFirst().certificate().getCommitted().height();
-    if (!isProposed && takeReminder(sinceMs, queue.nextReminder())) {
-      // Most certificates are never verified, but a timeout vote must not rest on a forged one.
-      if (!lane.verifyCertificate(newest)) {
-        commits.clear();
+    if (!isProposed
+        && takeReminder(
+            sinceMs,
+            lane.getIndex() == assignedLane ? nextAssignedReminder : nextUnassignedReminder)) {
+      if (!verifyCommit(lane, newest)) {
         return false;
       }
       outbox.send(leader, new PeerMessage.LaneCommit(newest));
@@ -159,7 +191,7 @@ final class InclusionMonitor {
   }
 
   private boolean isOverdue(long sinceMs) {
-    return clock.isDue(sinceMs + timing.orderDeadlineMs());
+    return clock.isDue(sinceMs + deadlineMs);
   }
 
   /** Lists the leader, this replica's committee, and its slot in the other committees. */

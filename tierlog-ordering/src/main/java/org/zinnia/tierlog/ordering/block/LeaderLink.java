@@ -64,6 +64,7 @@ final class LeaderLink {
   /** The replica that passed on the latest proposal, and so takes the answers. */
   private int upstream;
 
+  private boolean hasProposal;
   private long proposedHeight;
   private @Nullable EngineMessage lastVote;
 
@@ -102,7 +103,8 @@ final class LeaderLink {
             ? new HubTable(outbox.getSelf(), clock, random, epoch, isLaneLeader)
             : null;
     this.groupPeers = usesHubs ? listGroupPeers() : List.of();
-    onProposal(leader);
+    this.upstream = leader;
+    leaderSilence.restart(epoch.getTiming().proposalTimeoutMs());
   }
 
   View getView() {
@@ -112,6 +114,15 @@ final class LeaderLink {
   /** Returns whether a proposal is overdue, even for an idle log. */
   boolean isLeaderSilent() {
     return leaderSilence.hasExpired();
+  }
+
+  /** Returns whether this replica is to have a hub, and no proposal has named one yet. */
+  boolean isAwaitingFirstProposal() {
+    return usesHubs && !isLeader() && !hasProposal;
+  }
+
+  boolean hasCertifiedBlock() {
+    return engine.getHighestCertificate().getView().equals(view);
   }
 
   /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
@@ -264,6 +275,7 @@ final class LeaderLink {
   /** Reports a new proposal that came through {@code hub}, which is the leader for a direct one. */
   void onProposal(int hub) {
     upstream = hub;
+    hasProposal = true;
     leaderSilence.restart(epoch.getTiming().proposalTimeoutMs());
   }
 

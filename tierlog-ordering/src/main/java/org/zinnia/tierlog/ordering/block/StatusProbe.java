@@ -36,7 +36,8 @@ final class StatusProbe {
   }
 
   void poll(LeaderLink link) {
-    if (!link.isLeader() || !nextCheck.restartIfExpired(periodMs)) {
+    // Until the view's first votes have arrived, the statuses are out of date.
+    if (!link.isLeader() || !link.hasCertifiedBlock() || !nextCheck.restartIfExpired(periodMs)) {
       return;
     }
     List<Integer> blockingMembers = announceNextBlockedLane();
@@ -51,7 +52,7 @@ final class StatusProbe {
   /**
    * Announces one certificate at most, and returns its recipients. After a stall all lanes appear
    * blocked, and a message for each lane and member would delay the statuses that unblock them. See
-   * journal/bug-800-collapse-at-1000-members.md.
+   * journal/bugs/bug-800-collapse-at-1000-members.md.
    */
   private List<Integer> announceNextBlockedLane() {
     for (int count = 0; count < awaited.size(); count++) {

@@ -51,6 +51,7 @@ final class StatusReporter {
     if (reported == null
         || !link.getView().equals(reportedView)
         || (nextReport.hasExpired()
+            && !link.isAwaitingFirstProposal()
             && (isRepeatRequested || !getLaneStatuses().equals(reported.lanes())))) {
       report(link, epoch.getParameters().blockIntervalMs());
     }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.TimeoutCause;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
@@ -79,7 +80,8 @@ public final class TopLayer extends TierHost {
   private long restoredHeight;
   private LeaderLink link;
 
-  private boolean isWorkOverdue;
+  /** Names what the leader should have included by now, if anything. */
+  private @Nullable String overdueWork;
 
   public TopLayer(
       TierServices services,
@@ -232,6 +234,10 @@ public final class TopLayer extends TierHost {
     return inbox.getCommitLag() > CATCH_UP_BLOCKS;
   }
 
+  public boolean isLeadingThroughHubs() {
+    return engine.getConfig().usesHubs() && engine.getLeader() == services.outbox().getSelf();
+  }
+
   /** Puts back an uncommitted block that an earlier incarnation stored. */
   public void restoreBlock(Proposal proposal) {
     inbox.add(proposal, BlockInbox.Source.STORE);
@@ -375,7 +381,7 @@ public final class TopLayer extends TierHost {
     if (chain.holds(engine.getHighestCertificate().getProposal())) {
       lastHeldCertificate = engine.getHighestCertificate();
     }
-    isWorkOverdue = pollMonitor();
+    overdueWork = pollMonitor();
     engine.poll();
     if (!isCatchingUp()) {
       reporter.poll(getLink());
@@ -386,8 +392,8 @@ public final class TopLayer extends TierHost {
     fetcher.poll(getLink().isLeaderSilent());
   }
 
-  /** Returns whether the leader is overdue with something that this replica holds. */
-  private boolean pollMonitor() {
+  /** Names something that this replica holds and the leader is overdue with, or returns null. */
+  private @Nullable String pollMonitor() {
     monitor.setView(engine.getView());
     if (isCatchingUp()
         || chain.getRoot().height() - executedStates.getExecutedHeight()
@@ -401,11 +407,17 @@ public final class TopLayer extends TierHost {
       reports.addAll(promotionPool.listReports(getCheckpoint()));
       reports.addAll(memberRecordPool.listReports(getCheckpoint()));
     }
-    boolean isBatchOverdue = monitor.pollBatches(engine.getLeader());
+    Lane overdueLane = monitor.pollBatches(engine.getLeader());
     boolean isStateOverdue =
         certificationMonitor.pollStates(engine.getView(), executedStates, getCheckpoint())
             && !isCatchingUp();
-    return monitor.pollReports(engine.getLeader(), reports) || isBatchOverdue || isStateOverdue;
+    if (monitor.pollReports(engine.getLeader(), reports)) {
+      return "evidence or a configuration change";
+    }
+    if (overdueLane != null) {
+      return "a batch of lane " + overdueLane.getIndex();
+    }
+    return isStateOverdue ? "an executed state" : null;
   }
 
   @Override
@@ -509,6 +521,13 @@ public final class TopLayer extends TierHost {
 
   @Override
   public boolean isLeaderCensoring() {
-    return isWorkOverdue;
+    return overdueWork != null;
+  }
+
+  @Override
+  protected String describeCause(TimeoutCause cause) {
+    return cause == TimeoutCause.OVERDUE_WORK && overdueWork != null
+        ? overdueWork + " has passed its inclusion deadline"
+        : super.describeCause(cause);
   }
 }

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.Limits;
  * @param proposalTimeoutMs how long a replica waits for a block before it bypasses its hub
  * @param blockTimeoutMs how long tier 2 may go without a commit before replicas send timeout votes
  * @param orderReminderMs how long a committed batch stays unordered before the leader is told of it
- * @param orderDeadlineMs how long it stays unordered before replicas send timeout votes
+ * @param orderDeadlineMs the least time that it stays unordered before replicas send timeout votes
  * @param laneIntervalMs the time between a lane's batches
  * @param repairDelayMs how long a replica waits for the relay before it fetches a missing batch
  * @param requestTimeoutMs how long it waits for an answer before it asks another peer
@@ -89,6 +89,15 @@ public record Timing(
     return bundleBytes > Limits.MAX_UNCHUNKED_BUNDLE_BYTES
         ? bundleBytes / CHUNKING_BYTES_PER_MS
         : 0;
+  }
+
+  /**
+   * Returns the order deadline for {@code validatorCount} validators. To unblock a batch, the
+   * leader addresses all of them twice: with its certificate, and with the block.
+   */
+  public int computeOrderDeadlineMs(int validatorCount) {
+    return Math.max(
+        orderDeadlineMs, blockTimeoutMs + 2 * Parameters.computeFanOutMs(validatorCount));
   }
 
   /** Returns for how long a better-placed validator must have voted before it takes the lead. */
