@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -29,9 +28,6 @@ class CatchUpLoadTest {
   private static final int PAUSE_END_MS = 14_000;
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 699: 5.2% of the batches arrive twice",
-      withExceptions = AssertionError.class)
   void pullsFewBatchesTwice() throws IOException {
     NetworkProfile network = NetworkProfile.readFile(Path.of("../networks/continental.json"));
     LoadSimulation simulation =
