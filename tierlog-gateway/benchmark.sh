@@ -4,7 +4,8 @@
 #   JAVA_HOME=JDK tierlog-gateway/benchmark.sh MODE...    each MODE is sdk, grpc or http
 #
 # Each mode writes 2 GB to the temporary directory. WARM_UP_MODES="" measures a cold gateway.
-# USE_HSM=1 puts the gateway's key into SoftHSM2.
+# USE_HSM=1 puts the gateway's key into SoftHSM2. PAYMENTS_PER_S sets another rate.
+# PAUSE_S pauses the gateway for that long, 18 s after each mode has started.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.."
 
@@ -57,6 +58,9 @@ for mode in ${WARM_UP_MODES-http grpc}; do
   send_load "$mode" 8000 1 >/dev/null
 done
 for mode; do
-  echo "$mode: $(send_load "$mode" 30000 20)"
+  if [[ -n ${PAUSE_S-} ]]; then
+    (sleep 18 && kill -STOP "$gateway_pid" && sleep "$PAUSE_S" && kill -CONT "$gateway_pid") &
+  fi
+  echo "$mode: $(send_load "$mode" "${PAYMENTS_PER_S:-30000}" 20)"
   echo "gateway so far, CPU s and resident KiB: $(ps -o cputimes=,rss= -p "$gateway_pid")"
 done
