@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -69,14 +68,15 @@ final class GatewayCommand implements Callable<Integer> {
       names = "--data",
       required = true,
       paramLabel = "DIR",
-      description = "The directory of the key table, which is rebuilt from the log if it is lost.")
+      description =
+          "The directory of the key table, which is rebuilt from the log and --checkpoints if it is lost.")
   Path dataDirectory;
 
   @Option(
       names = "--checkpoints",
       paramLabel = "DIR",
       description =
-          "Holds copies of the key table if the log is pruned, best on another disk (default: in --data).")
+          "A directory on another disk than --data, for copies of the key table. Required if the log has a retention period.")
   @Nullable Path checkpointDirectory;
 
   @Option(
@@ -200,7 +200,7 @@ final class GatewayCommand implements Callable<Integer> {
         client.member,
         instance,
         dataDirectory,
-        Objects.requireNonNullElse(checkpointDirectory, dataDirectory.resolve("checkpoints")),
+        resolveCheckpointDirectory(),
         Duration.ofHours(retentionHours),
         Duration.ofSeconds(client.timeoutS),
         resolveAddress(httpAddress),
@@ -213,6 +213,14 @@ final class GatewayCommand implements Callable<Integer> {
             : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority),
         rolesFile,
         participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
+  }
+
+  /** A lab has only one disk, so its default need only outlive {@code --data}. */
+  private @Nullable Path resolveCheckpointDirectory() {
+    Path labDirectory = client.cluster.labDirectory;
+    return checkpointDirectory == null && labDirectory != null
+        ? labDirectory.resolve("gateway-checkpoints")
+        : checkpointDirectory;
   }
 
   private static InetSocketAddress resolveAddress(Address address) {

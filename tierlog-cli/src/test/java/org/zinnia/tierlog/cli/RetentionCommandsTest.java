@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.PrunedHistoryException;
@@ -461,5 +462,22 @@ class RetentionCommandsTest {
     return CommandResult.runCommand(
         "%s --genesis %s --member 0 --key %s/client.key",
         command, cluster.getGenesisFile(), cluster.getKeyDirectory(0));
+  }
+
+  /** Bug 854. */
+  @Test
+  @Timeout(300)
+  void aGatewayWithoutACheckpointDirectoryDoesNotRunOnALogThatIsPruned() throws Exception {
+    Path dataDirectory = directory.resolve("gateway");
+    try (TestGateway gateway = new TestGateway(cluster, 0, dataDirectory, null)) {
+      assertThat(gateway.postPayment("key", 1)).isEqualTo(201);
+
+      cluster.applyChanges("--parameter retention_s=" + RETENTION_S);
+
+      assertThatThrownBy(gateway::awaitTermination).hasMessageContaining("needs --checkpoints");
+    }
+    assertThatThrownBy(() -> new TestGateway(cluster, 0, dataDirectory, null))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("needs --checkpoints");
   }
 }

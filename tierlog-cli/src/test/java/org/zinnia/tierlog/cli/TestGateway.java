@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.Gateway;
@@ -44,7 +45,8 @@ final class TestGateway implements AutoCloseable {
     this(cluster, member, dataDirectory, dataDirectory.resolve("checkpoints"));
   }
 
-  TestGateway(GovernanceCluster cluster, int member, Path dataDirectory, Path checkpointDirectory)
+  TestGateway(
+      GovernanceCluster cluster, int member, Path dataDirectory, @Nullable Path checkpointDirectory)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     context = new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1);
@@ -146,6 +148,10 @@ final class TestGateway implements AutoCloseable {
         .join()
         .body()
         .contains("tierlog_gateway_key_gap 0");
+  }
+
+  void awaitTermination() {
+    gateway.awaitTermination();
   }
 
   void stopGateway() {

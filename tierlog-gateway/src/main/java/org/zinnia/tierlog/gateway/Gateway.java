@@ -3,6 +3,8 @@ package org.zinnia.tierlog.gateway;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
@@ -33,7 +35,7 @@ public final class Gateway implements AutoCloseable {
 
   private final int httpPort;
   private final int grpcPort;
-  private final CompletableFuture<Void> termination;
+  private final CompletableFuture<?> termination;
 
   /**
    * Starts a gateway, and blocks until it is the writer or has reached it. The listeners refuse
@@ -63,7 +65,8 @@ public final class Gateway implements AutoCloseable {
       closeSteps.push(table::close);
       CheckpointDirectory checkpointDirectory =
           new CheckpointDirectory(
-              settings.checkpointDirectory(),
+              Objects.requireNonNullElse(
+                  settings.checkpointDirectory(), settings.dataDirectory().resolve("checkpoints")),
               context.getGenesis().computeClusterId(),
               settings.member());
       HttpListener http = new HttpListener(settings.httpAddress(), access, admission);
@@ -78,6 +81,10 @@ public final class Gateway implements AutoCloseable {
       SdkLogAccess log = new SdkLogAccess(client, context);
       // A stale read would make the key table seem ahead of the log.
       log.refreshFloor().join();
+      RetentionGuard guard =
+          new RetentionGuard(
+              settings.checkpointDirectory() == null ? log::findLogRetention : Optional::empty);
+      closeSteps.push(guard::close);
       MemberIdentity identity =
           new MemberIdentity(context.getEpochs(), settings.member(), clientBuilder.getSigner());
       MessageCipher cipher = new MessageCipher(decryptionSecrets, identity::getConfiguration);
@@ -94,7 +101,7 @@ public final class Gateway implements AutoCloseable {
       closeSteps.push(probe::close);
       KeyCheckpoints checkpoints =
           new KeyCheckpoints(log, settings.member(), table, checkpointDirectory);
-      admission.getMetrics().registerCheckpoints(checkpoints::hasFailed);
+      admission.getMetrics().registerCheckpoints(() -> checkpoints.hasFailed() || guard.isUnsafe());
       KeyIndex keys =
           new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
       admission.getMetrics().registerKeyGap(keys::hasGap);
@@ -114,7 +121,7 @@ public final class Gateway implements AutoCloseable {
             log.close();
             election.close();
           });
-      termination = election.getTermination();
+      termination = CompletableFuture.anyOf(election.getTermination(), guard.getTermination());
       admission.setStartFailure(election::findFailure);
       CompletableFuture.anyOf(election.getWriter(), termination).join();
       admission.open(

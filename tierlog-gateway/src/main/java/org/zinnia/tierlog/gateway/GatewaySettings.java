@@ -13,7 +13,8 @@ import org.zinnia.tierlog.protocol.Checks;
  * What a gateway is started with.
  *
  * @param instance the gateway's name in the logs of the member's gateways
- * @param checkpointDirectory holds the copies of the key table that replace pruned records
+ * @param checkpointDirectory holds the copies of the key table that replace pruned records; null if
+ *     the operator has named none, which a log with a retention period does not allow
  * @param retention how long a UUIDv7 key is answered, from the time that it states
  * @param requestTimeout how long a request waits for the log
  * @param peerAddress where the member's other gateways reach this one
@@ -25,7 +26,7 @@ public record GatewaySettings(
     int member,
     int instance,
     Path dataDirectory,
-    Path checkpointDirectory,
+    @Nullable Path checkpointDirectory,
     Duration retention,
     Duration requestTimeout,
     InetSocketAddress httpAddress,

@@ -69,7 +69,7 @@ public final class GatewayMetrics {
   public void registerCheckpoints(BooleanSupplier hasFailed) {
     registerFlag(
         "tierlog_gateway_checkpoint_failed",
-        "1 if the last attempt to checkpoint the key table has failed.",
+        "1 if the last checkpoint of the key table has failed, or --checkpoints is missing.",
         hasFailed);
   }
 

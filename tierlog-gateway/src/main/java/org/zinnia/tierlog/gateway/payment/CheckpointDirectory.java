@@ -34,6 +34,8 @@ public final class CheckpointDirectory implements CheckpointSource {
   /** Creates {@code directory} if it is missing. */
   public CheckpointDirectory(Path directory, Hash clusterId, int member) throws IOException {
     this.directory = Files.createDirectories(directory);
+    Checks.checkArgument(
+        Files.isWritable(directory), "the checkpoint directory %s is not writable", directory);
     this.prefix = clusterId.toHex().substring(0, 16) + "-member-" + member + "-";
   }
 
