@@ -53,6 +53,18 @@ export function isLedgerIndex(
   return !jar && !isReplaced;
 }
 
+/** Returns whether the certified state at `stateHeight` is that of the built-in ledger. */
+export function isLedgerState(
+  first: Application | undefined,
+  boundaries: Boundary[],
+  stateHeight: bigint,
+): boolean {
+  const last = boundaries.findLast(
+    ({ height, application }) => height <= stateHeight && application,
+  );
+  return !(last ? last.application?.jar : first?.jar_sha256);
+}
+
 /** Returns the first index from `index` on that is not the ledger's, or undefined. */
 export function findFirstJarIndex(
   first: Application | undefined,

@@ -7,6 +7,9 @@ import { findPage, INNER_NODE, readStateProof, STEM_OFFSET } from "./state.js";
 const BATCH_LEAF = Buffer.of(17);
 const FEEDS_STEM_PREFIX = Buffer.of(241, 5);
 
+/** Those of the built-in ledger. */
+export const EVENT_TYPES = { executed: 0, reservationExpired: 1, transferRejected: 2 };
+
 export interface Cursor {
   firstIndex: bigint;
   batch: bigint;

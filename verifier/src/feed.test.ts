@@ -13,6 +13,7 @@ import {
   listStatementLines,
   readJson,
 } from "./index.js";
+import { parseInstruction } from "./instruction.js";
 
 const readTestData = (name: string) =>
   readJson(fileURLToPath(new URL(`../testdata/feed/${name}.json`, import.meta.url)));
@@ -126,5 +127,27 @@ test("names the start of a jar's period, also if the member has no event in it",
       return verifier.verifyPage(page, { member, cursor }).firstJarIndex;
     });
     assert.deepEqual(indexes, [1n, undefined]);
+  }
+});
+
+// Bug 850.
+test("lists an expiry directly before a jar's period", () => {
+  const verifier = new FeedVerifier(readTestData("../jar-period/genesis") as Genesis);
+  const page = readTestData("../jar-period/last-expiry") as FeedPage;
+  const { events } = verifier.verifyPage(page, { member: 3, cursor: "0" });
+  const lines = events.flatMap((event) => listStatementLines(3, event));
+  assert.deepEqual(
+    lines.map(({ kind }) => kind),
+    ["reserve", "expiry"],
+  );
+});
+
+// Bug 853.
+test("takes bytes with an invalid account id for no transfer", () => {
+  const encodeTransfer = (payee: string) =>
+    Buffer.from(`01${"00".repeat(8)}${payee}${"00".repeat(7)}05`, "hex");
+  assert.equal(parseInstruction(encodeTransfer("0000000100000000"))?.legs[0]?.payee, "1:0");
+  for (const payee of ["00000001ffffffff", "ffffffff00000000", "000003e800000000"]) {
+    assert.equal(parseInstruction(encodeTransfer(payee)), undefined);
   }
 });

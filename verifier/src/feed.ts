@@ -1,11 +1,11 @@
 // The section "Feed page file" of docs/reference/formats.md.
 
-import { findFirstJarIndex, isLedgerIndex } from "./application.js";
+import { findFirstJarIndex, isLedgerIndex, isLedgerState } from "./application.js";
 import { readOrderCertificate, verifyOrder } from "./certificate.js";
 import { createFirstEpoch, createNextEpoch, type Epoch, type Genesis } from "./cluster.js";
 import { check, Decoder } from "./encoding.js";
 import { verifyEntries } from "./entries.js";
-import { formatCursor, parseCursor, verifyEvents } from "./events.js";
+import { EVENT_TYPES, formatCursor, parseCursor, verifyEvents } from "./events.js";
 import { checkSummary, readSummary } from "./outcome.js";
 import type { LogEntry } from "./proof.js";
 import { areOfOneLog } from "./term.js";
@@ -49,7 +49,9 @@ export interface FeedEvent {
   payload: Buffer;
   /** Undefined for the event of a hook. */
   entry: LogEntry | undefined;
-  /** False if an application jar has executed `position`. */
+  /** The cursor of a page that starts with this event. */
+  cursor: string;
+  /** False if an application jar may have emitted it. */
   isOfLedger: boolean;
 }
 
@@ -63,6 +65,7 @@ export interface VerifiedFeedPage {
   /**
    * Defined if this page reaches an index, from its cursor's on, at which an application jar runs.
    * A jar can move money without an event, so the member's payments are complete only below it.
+   * The expiries directly before the upgrade have this position too.
    */
   firstJarIndex: bigint | undefined;
 }
@@ -116,27 +119,38 @@ export class FeedVerifier {
       ...boundary.checkpoint,
       application: boundary.checkpoint.nextEpoch?.record?.application,
     }));
-    const jarIndex = findFirstJarIndex(this.#genesis.application, boundaries, cursor.firstIndex);
+    const { application } = this.#genesis;
+    const jarIndex = findFirstJarIndex(application, boundaries, cursor.firstIndex);
+    const isOfLedger = (index: bigint) =>
+      jarIndex === undefined || isLedgerIndex(application, boundaries, index);
     const events = proven.events
       .slice(0, omitted && proven.events.indexOf(omitted))
-      .map(({ position, timestampMs, type, payload, hasInstruction }) => ({
-        position,
-        timestampMs,
-        type,
-        payload,
-        entry: hasInstruction ? entries.get(position) : undefined,
+      .map(({ hasInstruction, ...event }) => ({
+        ...event,
+        cursor: formatCursor(event.cursor),
+        entry: hasInstruction ? entries.get(event.position) : undefined,
+        // The ledger's last expiries have the position of a jar's first instruction.
         isOfLedger:
-          jarIndex === undefined || isLedgerIndex(this.#genesis.application, boundaries, position),
+          isOfLedger(event.position) ||
+          (!hasInstruction &&
+            event.type === EVENT_TYPES.reservationExpired &&
+            isOfLedger(event.position - 1n)),
       }));
     const isLast = proven.isLast && omitted === undefined;
-    const reachedIndex = isLast ? summary.logSize : (events.at(-1)?.position ?? -1n);
+    const endIndex = isLast ? summary.logSize : (events.at(-1)?.position ?? -1n);
+    const hasReachedJar =
+      (jarIndex !== undefined && endIndex > jarIndex) ||
+      events.some((event) => !event.isOfLedger) ||
+      (isLast &&
+        endIndex === jarIndex &&
+        !isLedgerState(application, boundaries, summary.block.height));
     return {
       events,
       nextCursor,
       certificate: page.order_certificate,
       isLast,
       logSize: summary.logSize,
-      firstJarIndex: jarIndex !== undefined && jarIndex <= reachedIndex ? jarIndex : undefined,
+      firstJarIndex: hasReachedJar ? jarIndex : undefined,
     };
   }
 

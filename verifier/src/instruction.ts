@@ -6,6 +6,7 @@ const LEDGER_PREFIX = Buffer.from("\x03TLLEDGER");
 const FIRST_LEG_OFFSET = 12;
 const LEG_BYTES = 27;
 const MAX_LEG_COUNT = 64;
+const MAX_MEMBER_COUNT = 1000;
 
 /** Accounts are `member:index`. A funding has no payer, and a defunding no payee. */
 export interface Leg {
@@ -27,8 +28,21 @@ export interface Instruction {
   reservationId?: bigint;
 }
 
-const readAccount = (bytes: Buffer, offset: number) =>
-  `${bytes.readInt32BE(offset)}:${bytes.readInt32BE(offset + 4)}`;
+function readAccount(bytes: Buffer, offset: number): string {
+  const [member, index] = [bytes.readInt32BE(offset), bytes.readInt32BE(offset + 4)];
+  if (member < 0 || member >= MAX_MEMBER_COUNT || index < 0) {
+    throw new RangeError(`${member}:${index} is not an account id`);
+  }
+  return `${member}:${index}`;
+}
+
+function readAmount(bytes: Buffer, offset: number): bigint {
+  const amount = bytes.readBigInt64BE(offset);
+  if (amount < 1n) {
+    throw new RangeError(`amount is ${amount}, expected at least 1`);
+  }
+  return amount;
+}
 
 function readCurrency(bytes: Buffer, offset: number): string {
   const code = bytes.toString("latin1", offset, offset + 3);
@@ -39,7 +53,7 @@ function readCurrency(bytes: Buffer, offset: number): string {
 }
 
 const readMoney = (bytes: Buffer, offset: number) => ({
-  amount: bytes.readBigInt64BE(offset),
+  amount: readAmount(bytes, offset),
   currency: readCurrency(bytes, offset + 8),
 });
 
@@ -78,15 +92,8 @@ const PARSERS: ((fields: Buffer) => Instruction)[] = [
 ];
 
 function parseLedgerInstruction(bytes: Buffer): Instruction | undefined {
-  try {
-    const kind = bytes.readUInt8(LEDGER_PREFIX.length);
-    return PARSERS[kind]?.(bytes.subarray(LEDGER_PREFIX.length + 1));
-  } catch (error) {
-    if (error instanceof RangeError) {
-      return undefined;
-    }
-    throw error;
-  }
+  const kind = bytes.readUInt8(LEDGER_PREFIX.length);
+  return PARSERS[kind]?.(bytes.subarray(LEDGER_PREFIX.length + 1));
 }
 
 function parseTransfer(bytes: Buffer): Instruction | undefined {
@@ -98,7 +105,7 @@ function parseTransfer(bytes: Buffer): Instruction | undefined {
   const leg = {
     payer: readAccount(bytes, 1),
     payee: readAccount(bytes, 9),
-    amount: bytes.readBigInt64BE(17),
+    amount: readAmount(bytes, 17),
   };
   return { kind: "transfer", legs: [leg] };
 }
@@ -106,7 +113,14 @@ function parseTransfer(bytes: Buffer): Instruction | undefined {
 /** Returns what an instruction asks the ledger for. Only its outcome says whether that has happened. */
 export function parseInstruction(bytes: Buffer): Instruction | undefined {
   const hasPrefix = bytes.subarray(0, LEDGER_PREFIX.length).equals(LEDGER_PREFIX);
-  return hasPrefix ? parseLedgerInstruction(bytes) : parseTransfer(bytes);
+  try {
+    return hasPrefix ? parseLedgerInstruction(bytes) : parseTransfer(bytes);
+  } catch (error) {
+    if (error instanceof RangeError) {
+      return undefined;
+    }
+    throw error;
+  }
 }
 
 const joinPresent = (separator: string, ...parts: (string | undefined)[]) =>

@@ -1,11 +1,11 @@
 // The built-in ledger's events of docs/reference/ledger.md, as the lines of a statement.
 
 import { check } from "./encoding.js";
+import { EVENT_TYPES } from "./events.js";
 import type { FeedEvent } from "./feed.js";
 import { type Instruction, type Leg, parseInstruction } from "./instruction.js";
 import { OUTCOME_NAMES } from "./outcome.js";
 
-const EVENT_TYPES = { executed: 0, reservationExpired: 1, transferRejected: 2 };
 const ISSUANCE_INDEX = 999_999_999;
 
 /** The outcomes of the executed instructions that settle nothing. */

@@ -139,6 +139,6 @@ test("stores the payments before a jar's period, and ends there", async (context
     await database.runQuery(
       "SELECT member, index, cursor FROM statement_lines NATURAL JOIN feed_cursors ORDER BY member",
     ),
-    [0, 1].map((member) => ({ member, index: "0", cursor: "1" })),
+    [0, 1].map((member) => ({ member, index: "0", cursor: "0:1:0" })),
   );
 });

@@ -113,8 +113,9 @@ while (true) {
     const page = verifier.verifyPage(await fetchPage(request), request);
     const { firstJarIndex } = page;
     if (firstJarIndex !== undefined) {
-      const events = page.events.filter((event) => event.position < firstJarIndex);
-      await storePage(request, { ...page, events, nextCursor: `${firstJarIndex}` });
+      const next = page.events.find((event) => !event.isOfLedger || event.position > firstJarIndex);
+      const events = page.events.slice(0, next && page.events.indexOf(next));
+      await storePage(request, { ...page, events, nextCursor: next?.cursor ?? page.nextCursor });
       throw new Error(
         `index ${firstJarIndex} is of an application jar, expected the built-in ledger; every line below it is stored`,
       );

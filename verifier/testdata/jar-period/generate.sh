@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Replaces the feed pages of a lab in which member 0 pays member 1 at the indexes 0 and 2. A jar
-# executes index 1, with an event for member 0 only.
+# executes index 1, with an event for member 0 only. Member 2 then reserves money for member 3, which
+# expires directly before a second upgrade.
 # The replicas and a gateway listen on ten ports from BASE_PORT on. It needs JAVA_HOME.
 set -euo pipefail
 output_directory=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")
@@ -26,7 +27,8 @@ apply_changes() {
   ./tierlog governance submit --lab "$lab" --member 0 "$directory"/{proposal,signature-*}.json
 }
 
-./tierlog lab up --dir "$lab" --members 4 --base-port "$base_port"
+./tierlog lab up --dir "$lab" --members 4 --base-port "$base_port" \
+  --app-setting default_currency=EUR
 mkdir -p "$lab/classes/META-INF/services"
 echo org.zinnia.tierlog.cli.RecordingApplication \
   >"$lab/classes/META-INF/services/org.zinnia.tierlog.application.ApplicationFactory"
@@ -49,4 +51,11 @@ for member in 0 1; do
       "$gateway/v1/members/$member/feed-page?cursor=$cursor"
   done
 done
+./tierlog submit --lab "$lab" --receipts "$lab/receipts" --member 2 --wait-outcome \
+  --reserve --leg 2:0,3:0,7,EUR --expires-at "$(date -u -d '10 seconds' +%FT%TZ)"
+sleep 12
+apply_changes --application "$lab/recording.jar"
+submit_transfer
+curl -fs "$gateway/v1/application" >/dev/null
+curl -fs --output "$output_directory/last-expiry.json" "$gateway/v1/members/3/feed-page?cursor=0"
 cp "$lab/genesis.json" "$output_directory"

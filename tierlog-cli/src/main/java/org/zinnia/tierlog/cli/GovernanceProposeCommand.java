@@ -166,8 +166,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             epochs.getBoundaries(epoch.getNumber()).stream()
                 .map(OrderCertificate::toBytes)
                 .toList());
-    ProposalSummary summary =
-        ProposalSummary.create(content, epoch, epochs.getBoundaries(epoch.getNumber()));
+    ProposalSummary summary = ProposalSummary.create(content, epoch);
     if (jar != null) {
       cluster.resolveApplications().installJar(jar);
     }

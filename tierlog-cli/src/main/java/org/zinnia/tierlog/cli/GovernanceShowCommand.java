@@ -85,9 +85,7 @@ final class GovernanceShowCommand implements Callable<Integer> {
     if (proposalFile != null) {
       ProposalFile content = GovernanceCommand.readProposal(proposalFile, epochs.getLatestEpoch());
       Epoch proposalEpoch = GovernanceCommand.resolveProposalEpoch(content, epochs, epochOptions);
-      ProposalSummary summary =
-          ProposalSummary.create(
-              content, proposalEpoch, epochs.getBoundaries(proposalEpoch.getNumber()));
+      ProposalSummary summary = ProposalSummary.create(content, proposalEpoch);
       output.printResult(summary, summary::formatText);
       return ExitCodes.SUCCESS;
     }

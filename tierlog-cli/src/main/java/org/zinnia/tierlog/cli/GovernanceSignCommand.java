@@ -29,8 +29,7 @@ final class GovernanceSignCommand implements Callable<Integer> {
     EpochChain epochs = EpochOptions.createChain(signer.cluster.readGenesis());
     ProposalFile content = GovernanceCommand.readProposal(proposalFile, epochs.getLatestEpoch());
     Epoch epoch = GovernanceCommand.resolveProposalEpoch(content, epochs, signer.epochOptions);
-    ProposalSummary summary =
-        ProposalSummary.create(content, epoch, epochs.getBoundaries(epoch.getNumber()));
+    ProposalSummary summary = ProposalSummary.create(content, epoch);
     signer.writeSignature(
         epoch, Member::selectApprovalKey, content.proposal().createMessage(epoch.getClusterId()));
     output.printResult(summary, () -> summary.formatText() + "\nsigned as member " + signer.member);

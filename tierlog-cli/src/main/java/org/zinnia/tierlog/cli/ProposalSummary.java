@@ -26,8 +26,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
+import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.server.config.MemberChecks;
 
 /**
@@ -38,12 +37,11 @@ import org.zinnia.tierlog.server.config.MemberChecks;
 record ProposalSummary(
     String digest, long configurationNumber, String expiresAt, int quorum, List<String> changes) {
   /**
-   * Describes a proposal for the configuration of {@code epoch}, to which the verified {@code
-   * boundaries} lead.
+   * Describes a proposal for the configuration of {@code epoch}.
    *
    * @throws IllegalArgumentException if that epoch cannot adopt it
    */
-  static ProposalSummary create(ProposalFile file, Epoch epoch, List<OrderCertificate> boundaries) {
+  static ProposalSummary create(ProposalFile file, Epoch epoch) {
     GovernanceProposal proposal = file.proposal();
     Configuration current = epoch.getConfiguration();
     // The file holds bare members, which have not passed the checks of a descriptor.
@@ -58,8 +56,7 @@ record ProposalSummary(
     ApplicationSpec application = proposal.application();
     // A proposer's jar never runs in a process that can read a signer's key.
     if (application != null && application.jarSha256() == null) {
-      ApplicationHistory history = new ApplicationHistory(epoch.getGenesis(), boundaries);
-      SettlementLedger.checkLedgerSettings(history, current, current.applyProposal(proposal));
+      SettlementLedger.checkSettings(null, current.applyProposal(proposal), ApplicationLoader.NONE);
     }
     List<String> changes = new ArrayList<>();
     for (MemberChange change : proposal.changedMembers()) {

@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -172,25 +173,24 @@ final class VerifyCommand implements Callable<Integer> {
       InvalidProofException.checkProof(
           expected == null || expected.equals(receipt.getInstruction()),
           "the receipt is of other bytes than the --instruction file");
+      ApplicationHistory history =
+          new ApplicationHistory(verifier.getEpoch(0).getGenesis(), content.epochBoundaries());
       if (messageFile != null) {
-        checkMessage(receipt, messageFile);
+        checkMessage(receipt, messageFile, history.findDefaultCurrency());
       }
       if (exportDirectory != null) {
         new ReceiptWriter(verifier)
             .addToDirectory(
                 Files.createDirectories(exportDirectory), "", receipt, /* isSelfContained= */ true);
       }
-      return ReceiptResult.createValid(
-          file,
-          receipt,
-          new ApplicationHistory(verifier.getEpoch(0).getGenesis(), content.epochBoundaries())
-              .isLedgerIndex(receipt.getIndex()));
+      return ReceiptResult.createValid(file, receipt, history.isLedgerIndex(receipt.getIndex()));
     } catch (InvalidProofException e) {
       return ReceiptResult.createInvalid(file, e.getMessage());
     }
   }
 
-  private void checkMessage(Receipt receipt, Path file) throws IOException {
+  private void checkMessage(Receipt receipt, Path file, @Nullable String defaultCurrency)
+      throws IOException {
     Bytes message =
         findAttachment(receipt, file)
             .orElseThrow(
@@ -199,10 +199,14 @@ final class VerifyCommand implements Callable<Integer> {
                         "the receipt is not of a payment with the --message file attached"));
     Payment payment =
         GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
+    CurrencyCode currency = payment == null ? null : payment.currency();
+    if (currency == null && defaultCurrency != null) {
+      currency = CurrencyCode.parse(defaultCurrency);
+    }
     MessageCheck check =
         MessageCheck.checkAttachment(
             payment == null ? Transfer.parse(receipt.getInstruction()) : payment.transfer(),
-            payment == null ? null : payment.currency(),
+            currency,
             message,
             participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
     InvalidProofException.checkProof(
@@ -213,7 +217,8 @@ final class VerifyCommand implements Callable<Integer> {
         "the attachment is not a valid pacs.008 whose agents have the payment's accounts in --participants");
     if (check == MessageCheck.AMOUNT_ONLY) {
       output.printProgress(
-          "The message's amount agrees. Its banks and currency are NOT CHECKED without --participants.");
+          "The message's amount agrees. Its %s are NOT CHECKED without --participants."
+              .formatted(currency == null ? "banks and currency" : "banks"));
     }
   }
 

@@ -5,14 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 
 /** A plain transfer is never taken for one in another currency than the ledger's default. */
 @Timeout(600)
@@ -46,7 +54,38 @@ class DefaultCurrencyTest {
     cluster.applyChanges("--built-in-ledger --app-setting default_currency=CHF");
   }
 
-  /** Bug 753. The gateway's participants file has EUR as its first currency. */
+  /** Bug 851. Replicas apply this check to a record that no command has produced. */
+  @Test
+  void aRecordThatChangesTheDefaultCurrencyIsInvalid() throws IOException {
+    cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      context
+          .newClient(0, cluster.readClientKey(0))
+          .setStreams(0, 0)
+          .connect()
+          .join()
+          .refreshFloor()
+          .join();
+      Epoch epoch = context.getEpochs().getLatestEpoch();
+      Configuration current = epoch.getConfiguration();
+      GovernanceProposal proposal =
+          new GovernanceProposal(
+              current.number() + 1,
+              0,
+              List.of(),
+              List.of(),
+              current.committeeCount(),
+              current.parameters(),
+              null,
+              new ApplicationSpec(Map.of("default_currency", "EUR")));
+
+      assertThatThrownBy(() -> proposal.verify(epoch))
+          .hasMessageContaining("default_currency is CHF, which cannot change");
+    }
+  }
+
+  /** Bugs 753 and 852. The gateway's participants file has EUR as its first currency. */
   @Test
   void aMessageInAnotherCurrencyDisagreesWithAPlainTransfer() throws Exception {
     String attachment =
@@ -64,6 +103,19 @@ class DefaultCurrencyTest {
 
       assertThat(gateway.sendGet("members/1/incoming-payments?end_index=" + (index + 1)).body())
           .contains("\"message_check\":\"disagrees\"");
+
+      Path participants = directory.resolve("participants.json");
+      Participants.FORMAT.write(participants, TestGateway.PARTICIPANTS);
+      CommandResult result =
+          CommandResult.runCommand(
+              "verify --genesis %s --participants %s --message %s %s",
+              cluster.getGenesisFile(),
+              participants,
+              Files.write(directory.resolve("message.xml"), Base64.getDecoder().decode(attachment)),
+              Files.writeString(
+                  directory.resolve("receipt.json"),
+                  gateway.sendGet("payments/key/receipt").body()));
+      assertThat(result.out()).contains("INVALID", "another amount, currency or bank");
     }
   }
 }

@@ -348,7 +348,7 @@ class FoundingCommandsTest {
         new GovernanceProposal(
             1, 0, List.of(), List.of(), 1, genesis.parameters(), null, null, List.of(change));
     return ProposalSummary.create(
-            new ProposalFile(epoch.getClusterId(), proposal, List.of()), epoch, List.of())
+            new ProposalFile(epoch.getClusterId(), proposal, List.of()), epoch)
         .formatText();
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -16,12 +17,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.MemberFeed;
 import org.zinnia.tierlog.client.PaymentFeed;
 import org.zinnia.tierlog.client.PaymentReader;
+import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -108,5 +115,54 @@ class MemberFeedTest {
         index = page.nextIndex();
       }
     }
+  }
+
+  /** Bugs 850 and 855. */
+  @Test
+  void aFeedDeliversTheExpiriesDirectlyBeforeAJarOnce(@TempDir Path directory) throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      cluster.applyChanges("--app-setting default_currency=EUR");
+      TierlogClient client =
+          context.newClient(0, cluster.readClientKey(0)).setStreams(0, 1).connect().join();
+      Leg leg =
+          new Leg(new AccountId(0, 0), new AccountId(MEMBER, 0), 1, CurrencyCode.parse("EUR"));
+      Bytes transfer = new Transfer(leg.payer(), leg.payee(), 1, Bytes.EMPTY).toBytes();
+      client.submit(transfer).receipt().join();
+      Bytes reserve =
+          new LedgerInstruction.Reserve(System.currentTimeMillis() + 10_000, List.of(leg))
+              .toBytes();
+      client.submit(reserve).receipt().join();
+      Polling.waitUntil(
+          Duration.ofMinutes(1), () -> client.findReservation(1).join().value().isEmpty());
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+      client.submit(transfer).receipt().join();
+      client.submit(transfer).receipt().join();
+
+      assertThat(readUntilJar(client, 0))
+          .containsExactly("0 TRANSFER EUR", "1 RESERVE EUR", "2 EXPIRY EUR", "next 3");
+      assertThat(readUntilJar(client, 2)).containsExactly("2 EXPIRY EUR", "next 3");
+      assertThat(readUntilJar(client, 3)).containsExactly("next 3");
+    }
+  }
+
+  private static List<String> readUntilJar(TierlogClient client, long firstIndex) {
+    List<String> lines = new ArrayList<>();
+    StatementLineReader reader = new StatementLineReader(client, MEMBER);
+    long nextIndex = firstIndex;
+    try (PaymentFeed feed = new PaymentFeed(client, MEMBER, firstIndex, MemberFeed.NO_END_INDEX)) {
+      while (feed.hasNextPage()) {
+        PaymentFeed.Page page = feed.readNextPage();
+        reader
+            .readLines(page)
+            .forEach(line -> lines.add(line.index() + " " + line.kind() + " " + line.currency()));
+        nextIndex = page.nextIndex();
+      }
+    } catch (IllegalArgumentException e) {
+      assertThat(e).hasMessageContaining("is of an application jar");
+      lines.add("next " + nextIndex);
+    }
+    return lines;
   }
 }

@@ -129,6 +129,6 @@ class ProposalSummaryTest extends ClientCommandsTestBase {
 
   private ProposalSummary createSummary(GovernanceProposal proposal) {
     return ProposalSummary.create(
-        new ProposalFile(getEpoch().getClusterId(), proposal, List.of()), getEpoch(), List.of());
+        new ProposalFile(getEpoch().getClusterId(), proposal, List.of()), getEpoch());
   }
 }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.client;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 
 /**
  * An event in a member's feed, with the instruction that has emitted it.
@@ -11,4 +12,11 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * @param instruction null for the event of a hook
  */
 public record FeedEntry(
-    long position, long timestampMs, int typeId, Bytes payload, @Nullable LogEntry instruction) {}
+    long position, long timestampMs, int typeId, Bytes payload, @Nullable LogEntry instruction) {
+  /** A jar that follows the ledger cannot give this event type another meaning. */
+  boolean isExpiry() {
+    return instruction == null
+        && typeId == LedgerEventTypes.RESERVATION_EXPIRED.id()
+        && payload.getLength() == Long.BYTES;
+  }
+}

@@ -42,6 +42,10 @@ public final class PaymentFeed implements AutoCloseable {
 
   private long nextIndex;
   private boolean isAtEnd;
+
+  /** The start of a jar's period, once everything before it has been delivered. */
+  private long reachedJarIndex = -1;
+
   private @Nullable LogFollower follower;
   private @Nullable MemberFeed feed;
 
@@ -93,6 +97,9 @@ public final class PaymentFeed implements AutoCloseable {
   public Page readNextPage(Consumer<CompletableFuture<?>> waiter) {
     Checks.checkState(hasNextPage(), "the feed has ended at index %d", endIndex);
 
+    if (reachedJarIndex >= 0) {
+      throw createJarException(reachedJarIndex);
+    }
     Page page = nextIndex < findFirstEventIndex() ? scanLog(waiter) : readEvents(waiter);
     client.checkTerm(startTerm);
     nextIndex = page.nextIndex();
@@ -125,14 +132,23 @@ public final class PaymentFeed implements AutoCloseable {
     return activation == null ? Long.MAX_VALUE : activation.logSize();
   }
 
-  /** Returns where the next page must end. A jar may give instructions and events any meaning. */
-  private long findLimitIndex() {
-    long jarIndex = getHistory().findFirstJarIndex(nextIndex);
-    Checks.checkArgument(
-        jarIndex > nextIndex,
-        "this read needs the built-in ledger, but index %d is of an application jar",
-        nextIndex);
-    return Math.min(endIndex, jarIndex);
+  /**
+   * Returns the first index from {@link #nextIndex} on that is a jar's, which may give instructions
+   * and events any meaning. It throws unless the ledger may still have an event to deliver.
+   */
+  private long findJarIndex() {
+    ApplicationHistory history = getHistory();
+    long jarIndex = history.findFirstJarIndex(nextIndex);
+    if (jarIndex == nextIndex && (jarIndex == 0 || !history.isLedgerIndex(jarIndex - 1))) {
+      throw createJarException(jarIndex);
+    }
+    return jarIndex;
+  }
+
+  private static IllegalArgumentException createJarException(long index) {
+    return new IllegalArgumentException(
+        "this read needs the built-in ledger, but index %d is of an application jar"
+            .formatted(index));
   }
 
   private Page scanLog(Consumer<CompletableFuture<?>> waiter) {
@@ -158,24 +174,46 @@ public final class PaymentFeed implements AutoCloseable {
           new MemberFeed(client, member, FeedCursor.createAtIndex(nextIndex), endIndex, minHeight);
     }
     // The answer can bring later boundaries, so this check is repeated after it.
-    var _ = findLimitIndex();
+    var _ = findJarIndex();
     CompletableFuture<FeedPage> read = feed.readNextPage();
     waiter.accept(read);
     FeedPage page = read.join();
     isAtEnd = page.isLast();
-    long limitIndex = findLimitIndex();
+    long jarIndex = findJarIndex();
     List<ExecutedPayment> payments = new ArrayList<>();
     for (FeedEntry event : page.getEntries()) {
-      if (event.position() < limitIndex) {
+      // The ledger's last expiries have the position of the jar's first instruction.
+      boolean isOfLedger =
+          event.position() < jarIndex || (event.position() == jarIndex && event.isExpiry());
+      if (isOfLedger && event.position() < endIndex) {
         addEvent(event, payments);
       }
     }
+    long limitIndex = Math.min(endIndex, hasPendingEventAt(jarIndex) ? jarIndex + 1 : jarIndex);
     long pageEndIndex = Math.clamp(page.getNextIndex(), nextIndex, limitIndex);
+    if (page.getNextIndex() > jarIndex
+        || (limitIndex == jarIndex && endsUnderJar(page, jarIndex))) {
+      reachedJarIndex = jarIndex;
+      if (pageEndIndex == nextIndex) {
+        throw createJarException(jarIndex);
+      }
+    }
     List<FeedEntry> otherEvents = new ArrayList<>();
     while (!pendingEvents.isEmpty() && pendingEvents.getFirst().position() < pageEndIndex) {
       otherEvents.add(pendingEvents.removeFirst());
     }
     return new Page(payments, otherEvents, pageEndIndex);
+  }
+
+  private boolean hasPendingEventAt(long index) {
+    return !pendingEvents.isEmpty() && pendingEvents.getLast().position() == index;
+  }
+
+  /** Returns whether the ledger can add no event at {@code jarIndex} after {@code page}. */
+  private boolean endsUnderJar(FeedPage page, long jarIndex) {
+    return page.isLast()
+        && page.getSummary().logSize() == jarIndex
+        && !getHistory().isLedgerState(page.getSummary().block().height());
   }
 
   private void addEvent(FeedEntry event, List<ExecutedPayment> payments) {

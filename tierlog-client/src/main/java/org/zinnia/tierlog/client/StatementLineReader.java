@@ -9,18 +9,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.application.LongCodec;
-import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.client.StatementLine.Kind;
-import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
-import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
-import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
@@ -36,11 +30,6 @@ public final class StatementLineReader {
 
   /** The legs of the pending reservations that these pages have created, by id. */
   private final Map<Long, List<Leg>> reservedLegs = new HashMap<>();
-
-  private @Nullable String defaultCurrency;
-
-  /** The number of the configuration under which {@link #defaultCurrency} was last read. */
-  private long configurationNumber = -1;
 
   public StatementLineReader(TierlogClient client, int member) {
     this.client = client;
@@ -81,7 +70,9 @@ public final class StatementLineReader {
         payment.transfer().amount(),
         payment.outcome(),
         leg == null ? null : leg.index(),
-        leg == null ? findDefaultCurrency() : leg.currency().toString(),
+        leg == null
+            ? client.getCluster().getEpochs().getLatestEpoch().getDefaultCurrency()
+            : leg.currency().toString(),
         kind,
         null,
         instruction instanceof LedgerInstruction.PostReservation post
@@ -93,8 +84,7 @@ public final class StatementLineReader {
     LogEntry entry = event.instruction();
     if (entry == null) {
       // The last hooks of a jar have the position of the ledger's first instruction after it.
-      return event.typeId() == LedgerEventTypes.RESERVATION_EXPIRED.id()
-              && event.payload().getLength() == Long.BYTES
+      return event.isExpiry()
           ? describeRelease(event, Kind.EXPIRY, null, event.payload().asByteBuffer().getLong())
           : List.of();
     }
@@ -209,21 +199,5 @@ public final class StatementLineReader {
     List<Account> accounts =
         client.getAccounts(AccountRange.selectAccount(account), index).join().value().accounts();
     return accounts.isEmpty() ? null : accounts.getFirst().currency();
-  }
-
-  /** Only a governance record can name it, and it never changes afterwards. */
-  private @Nullable String findDefaultCurrency() {
-    Configuration configuration = client.getCluster().getConfiguration();
-    if (defaultCurrency == null
-        && configuration.number() != configurationNumber
-        && configuration.application().jarSha256() == null
-        && !configuration.application().settings().isEmpty()) {
-      for (Row row :
-          client.queryState(Query.selectAll(LedgerTables.DEFAULT_CURRENCY)).join().value().rows()) {
-        defaultCurrency = new CurrencyCode((int) LongCodec.decodeValue(row.getValue())).toString();
-      }
-      configurationNumber = configuration.number();
-    }
-    return defaultCurrency;
   }
 }

@@ -17,7 +17,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountRowsProof;
-import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
@@ -60,7 +59,7 @@ public final class SettlementLedger implements StateMachine {
   /**
    * Has the application of {@code proposed} reject settings that it would ignore.
    *
-   * @param current null if {@code proposed} is that of a genesis
+   * @param current null to check {@code proposed} by itself
    */
   public static void checkSettings(
       @Nullable Configuration current, Configuration proposed, ApplicationLoader loader) {
@@ -69,20 +68,6 @@ public final class SettlementLedger implements StateMachine {
             current == null
                 ? null
                 : ApplicationMachine.convertConfiguration(current, current.application()),
-            ApplicationMachine.convertConfiguration(proposed, proposed.application()));
-  }
-
-  /**
-   * Like {@link #checkSettings}, for a {@code proposed} built-in ledger. It compares with the
-   * ledger's own last settings, because those of a jar in between do not rename the stored default
-   * currency.
-   */
-  public static void checkLedgerSettings(
-      ApplicationHistory history, Configuration current, Configuration proposed) {
-    ApplicationSpec last = history.findLastLedgerSpec();
-    new SettlementFactory()
-        .checkConfiguration(
-            last == null ? null : ApplicationMachine.convertConfiguration(current, last),
             ApplicationMachine.convertConfiguration(proposed, proposed.application()));
   }
 

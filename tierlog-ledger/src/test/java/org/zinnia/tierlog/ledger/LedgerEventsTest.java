@@ -72,4 +72,19 @@ class LedgerEventsTest {
         .map(event -> Outcome.fromCode(event.payload().getByte(0)))
         .containsOnly(Outcome.INSUFFICIENT_FUNDS);
   }
+
+  /** Bug 853. No statement line can show such bytes. */
+  @Test
+  void aTransferWithAnInvalidAccountIdHasNoEvent() {
+    for (int offset :
+        List.of(
+            Transfer.PAYER_INDEX_OFFSET,
+            Transfer.PAYEE_MEMBER_OFFSET,
+            Transfer.PAYEE_INDEX_OFFSET)) {
+      byte[] encoding = LedgerCluster.encodeTransfer("0:0", "1:0", 1).toArray();
+      encoding[offset] = -1;
+
+      assertThat(executeBlock(offset, offset, Bytes.wrap(encoding))).isEmpty();
+    }
+  }
 }

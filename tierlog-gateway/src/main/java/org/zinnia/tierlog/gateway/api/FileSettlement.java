@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +31,8 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
-import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
 public final class FileSettlement {
@@ -48,7 +47,8 @@ public final class FileSettlement {
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
   private final Participants participants;
-  private final Supplier<Configuration> configurationSupplier;
+
+  private final EpochChain epochs;
   private final int member;
   private final MessageCipher cipher;
   private final WriterRouter router;
@@ -60,7 +60,7 @@ public final class FileSettlement {
 
   FileSettlement(
       Participants participants,
-      Supplier<Configuration> configurationSupplier,
+      EpochChain epochs,
       int member,
       MessageCipher cipher,
       WriterRouter router,
@@ -70,7 +70,8 @@ public final class FileSettlement {
       FreshCheckpoints checkpoints,
       Duration timeout) {
     this.participants = participants;
-    this.configurationSupplier = configurationSupplier;
+
+    this.epochs = epochs;
     this.member = member;
     this.cipher = cipher;
     this.router = router;
@@ -126,7 +127,7 @@ public final class FileSettlement {
    * default currency.
    */
   private void checkCurrency() {
-    String currency = configurationSupplier.get().application().settings().get("default_currency");
+    String currency = epochs.getLatestEpoch().getDefaultCurrency();
     if (currency != null && !currency.equalsIgnoreCase(participants.currency())) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,

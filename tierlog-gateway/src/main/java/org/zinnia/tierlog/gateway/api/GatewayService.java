@@ -104,7 +104,7 @@ public final class GatewayService {
             ? null
             : new FileSettlement(
                 participants,
-                identity::getConfiguration,
+                identity.epochs(),
                 member,
                 cipher,
                 router,

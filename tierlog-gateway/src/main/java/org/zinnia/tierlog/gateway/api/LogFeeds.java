@@ -171,13 +171,9 @@ public final class LogFeeds {
     }
   }
 
-  /** Returns null under a jar, and unless the ledger has a valid setting. */
   private @Nullable CurrencyCode findDefaultCurrency() {
-    var application = identity.getConfiguration().application();
-    String code = application.settings().getOrDefault("default_currency", "");
-    return application.jarSha256() == null && code.matches("[A-Za-z]{3}")
-        ? CurrencyCode.parse(code)
-        : null;
+    String code = identity.epochs().getLatestEpoch().getDefaultCurrency();
+    return code == null ? null : CurrencyCode.parse(code);
   }
 
   private static void checkIndexes(long firstIndex, long endIndex) {

@@ -37,7 +37,7 @@ public enum MessageCheck {
 
   /**
    * Compares {@code transfer} with its decrypted {@code attachment}. {@code currency} is null for a
-   * plain transfer.
+   * plain transfer while the default currency has no name.
    */
   public static MessageCheck checkAttachment(
       Transfer transfer,

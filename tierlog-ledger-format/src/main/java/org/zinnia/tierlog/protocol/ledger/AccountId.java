@@ -20,6 +20,11 @@ public record AccountId(int member, int index) implements Encodable {
     Checks.checkRange("account index", index, 0, Integer.MAX_VALUE);
   }
 
+  /** Returns whether the constructor accepts these fields. */
+  public static boolean isValid(int member, int index) {
+    return member >= 0 && member < Limits.MAX_MEMBERS && index >= 0;
+  }
+
   /** Returns the id that statements show as the other side when {@code issuer} funds or defunds. */
   public static AccountId createIssuance(int issuer) {
     return new AccountId(issuer, ISSUANCE_INDEX);

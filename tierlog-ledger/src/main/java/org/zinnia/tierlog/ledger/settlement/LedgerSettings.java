@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 
 /**
@@ -15,7 +16,7 @@ import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
  * #listErrors}, since a recorded configuration cannot be refused. Immutable.
  */
 final class LedgerSettings {
-  static final String DEFAULT_CURRENCY = "default_currency";
+  static final String DEFAULT_CURRENCY = ApplicationSpec.DEFAULT_CURRENCY;
 
   private static final String ISSUER_PREFIX = "issuer.";
   private static final String MAX_ACCOUNTS = "max_accounts_per_member";

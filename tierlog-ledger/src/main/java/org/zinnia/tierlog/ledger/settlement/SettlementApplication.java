@@ -15,6 +15,7 @@ import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
@@ -109,8 +110,13 @@ final class SettlementApplication implements Application, FastPath {
       return;
     }
     if (TransferRules.isPlain(payload)) {
-      LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
-      notifyPayee(payload.getInt(Transfer.PAYEE_MEMBER_OFFSET), instruction, outcome, context);
+      int payee = payload.getInt(Transfer.PAYEE_MEMBER_OFFSET);
+      // To clients, bytes with an invalid account id are no transfer.
+      if (AccountId.isValid(instruction.member(), payload.getInt(Transfer.PAYER_INDEX_OFFSET))
+          && AccountId.isValid(payee, payload.getInt(Transfer.PAYEE_INDEX_OFFSET))) {
+        LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
+        notifyPayee(payee, instruction, outcome, context);
+      }
     } else if (parseInstruction(instruction) instanceof LedgerInstruction.LinkedTransfers linked) {
       linked.legs().stream()
           .mapToInt(leg -> leg.payee().member())
@@ -122,7 +128,7 @@ final class SettlementApplication implements Application, FastPath {
 
   private void notifyPayee(
       int payee, Instruction instruction, OutcomeCode outcome, BlockContext context) {
-    if (payee != instruction.member() && payee >= 0 && payee < members.size()) {
+    if (payee != instruction.member() && payee < members.size()) {
       LedgerEvents.emitRejected(context, payee, outcome.code());
     }
   }

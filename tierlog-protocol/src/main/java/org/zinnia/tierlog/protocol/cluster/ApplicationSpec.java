@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Collections;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -35,6 +36,12 @@ public record ApplicationSpec(
   private static final int MAX_TEXT_BYTES = 1024;
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.-]{1,64}");
   private static final Pattern VALUE = Pattern.compile("\\p{Print}{1," + MAX_TEXT_BYTES + "}");
+
+  /**
+   * The one setting that replicas check. It says what every plain transfer has moved, so offline
+   * verifiers depend on it, and no record may change it.
+   */
+  public static final String DEFAULT_CURRENCY = "default_currency";
 
   public static final ApplicationSpec DEFAULT = new ApplicationSpec(Map.of());
 
@@ -71,6 +78,12 @@ public record ApplicationSpec(
     Checks.checkArgument(
         extended == null || extended.hasExtension(), "the application's extension is empty");
     return extended == null ? new ApplicationSpec(decodeSettings(decoder)) : extended;
+  }
+
+  /** Returns the valid {@link #DEFAULT_CURRENCY} of the built-in ledger in upper case, or null. */
+  public @Nullable String findDefaultCurrency() {
+    String code = settings.getOrDefault(DEFAULT_CURRENCY, "");
+    return jarSha256 == null && code.matches("[A-Za-z]{3}") ? code.toUpperCase(Locale.ROOT) : null;
   }
 
   /** Names the application for an operator. */

@@ -28,6 +28,7 @@ public final class Epoch {
   private final Checkpoint startCheckpoint;
   private final Configuration configuration;
   private final Set<Integer> barredMembers;
+  private final @Nullable String defaultCurrency;
   private final Parameters parameters;
   private final Timing timing;
 
@@ -43,7 +44,8 @@ public final class Epoch {
       Crypto crypto,
       Checkpoint start,
       Configuration configuration,
-      Set<Integer> barredMembers) {
+      Set<Integer> barredMembers,
+      @Nullable String earlierDefaultCurrency) {
     NextEpoch transition = start.nextEpoch();
     this.genesis = genesis;
     this.clusterId = clusterId;
@@ -54,6 +56,10 @@ public final class Epoch {
     this.startCheckpoint = start;
     this.configuration = configuration;
     this.barredMembers = Set.copyOf(barredMembers);
+    this.defaultCurrency =
+        earlierDefaultCurrency != null
+            ? earlierDefaultCurrency
+            : configuration.application().findDefaultCurrency();
     this.parameters = configuration.computeEffectiveParameters();
     this.timing = Timing.derive(parameters);
   }
@@ -65,7 +71,8 @@ public final class Epoch {
         crypto,
         Checkpoint.GENESIS,
         Configuration.createFirst(genesis),
-        Set.of());
+        Set.of(),
+        null);
   }
 
   /**
@@ -86,7 +93,7 @@ public final class Epoch {
               !next.isActive(member)
                   || !next.getMember(member).voteKey().equals(getMember(member).voteKey()));
     }
-    return new Epoch(genesis, clusterId, crypto, boundary, next, barred);
+    return new Epoch(genesis, clusterId, crypto, boundary, next, barred, defaultCurrency);
   }
 
   /**
@@ -108,7 +115,8 @@ public final class Epoch {
 
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
   public Epoch copyWithoutAssignment() {
-    return new Epoch(genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers);
+    return new Epoch(
+        genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers, defaultCurrency);
   }
 
   private Assignment getAssignment() {
@@ -185,6 +193,14 @@ public final class Epoch {
    */
   public Set<Integer> getBarredMembers() {
     return barredMembers;
+  }
+
+  /**
+   * Returns the first {@link ApplicationSpec#DEFAULT_CURRENCY} that the built-in ledger has had, or
+   * null. The ledger keeps it in its state, also while a jar runs.
+   */
+  public @Nullable String getDefaultCurrency() {
+    return defaultCurrency;
   }
 
   public Parameters getParameters() {

@@ -213,6 +213,14 @@ public record GovernanceProposal(
     if (!parameters.equals(current.parameters())) {
       ParameterLimits.checkLimits(parameters);
     }
+    String currency = epoch.getDefaultCurrency();
+    Checks.checkArgument(
+        currency == null
+            || next.application().jarSha256() != null
+            || currency.equals(next.application().findDefaultCurrency()),
+        "setting %s is %s, which cannot change",
+        ApplicationSpec.DEFAULT_CURRENCY,
+        String.valueOf(currency));
     int continuingCount = current.listContinuingMembers(next).size();
     int quorum = current.getTransitionQuorum(next);
     Checks.checkArgument(

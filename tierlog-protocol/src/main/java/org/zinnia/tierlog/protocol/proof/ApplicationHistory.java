@@ -117,11 +117,11 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
     return streamApplications().anyMatch(application -> !application.settings().isEmpty());
   }
 
-  /** Returns the last recorded settings of the built-in ledger, or null if there are none. */
-  public @Nullable ApplicationSpec findLastLedgerSpec() {
+  /** Returns the {@link Epoch#getDefaultCurrency} of the epoch after the last boundary. */
+  public @Nullable String findDefaultCurrency() {
     return streamApplications()
-        .filter(application -> application.jarSha256() == null)
-        .reduce((_, later) -> later)
+        .flatMap(application -> Stream.ofNullable(application.findDefaultCurrency()))
+        .findFirst()
         .orElse(null);
   }
 
