@@ -42,7 +42,7 @@ of the appends, or unsynced bytes in the padding would survive.
 
 ## Result
 
-[docs/internals/storage.md](../docs/internals/storage.md#performance) has the store's own figures: 20-35% less CPU time,
+[The table below](#the-store-alone) has the store's own figures: 20-35% less CPU time,
 except against one buffered run at 100 stores that met a quiet moment. Sync p99 improves at 400 MB/s and at
 300 stores, and is within the noise elsewhere. In a real replica at 120,000 instructions/s on 2 cores
 (`bench ingest`, three alternating runs of 10 s), microseconds per instruction:
@@ -62,3 +62,18 @@ which was not timed. Buffered writes remain behind `tierlog.storage.bufferedWrit
 On overloaded four-core VMs at 110 MB/s, batches had left the ring of 256 MiB before they were executed. Reading them back took 12%
 of six replicas' CPU time, against 1% for copies from the ring. A heap of 4 GiB now has 512 MiB; that size was not measured apart.
 A larger ring would slow the first seconds after a start, because the sync thread touches each of its pages first.
+
+## The store alone
+
+Each store has one thread, which builds and appends 8 batches for each sync and a block for every
+third, and reads every batch back half a second later. The CPU time is that thread's, in a JVM that has
+run for 2 s. The machine was a 32-core AMD EPYC virtual machine, saturated by other work (load average
+30 to 74), with ext4 without a journal on a virtual disk. Ranges are of three alternating runs of 4 to 5 s.
+
+| Stores x MB/s x syncs/s | CPU s/GB, direct | Buffered | Sync p50 and p99 in ms, direct | Buffered |
+|---|---|---|---|---|
+| 1 x 48 x 30 | 4.2-5.6 | 5.8-7.0 | 4.5; 16-29 | 4.4-5.3; 12-27 |
+| 1 x 96 x 100 | 3.0-3.3 | 3.8-4.3 | 3.0-3.1; 12-41 | 3.6-3.9; 11-41 |
+| 1 x 400 x 30 | 1.1-1.3 | 1.7-1.8 | 15-22; 26-58 | 21; 58-69 |
+| 100 x 7.3 x 20 | 2.5-2.7 | 2.1-4.0 | 9-12; 61-83 | 1.7-16; 22-102 |
+| 300 x 1 x 10 | 7.2-8.0 | 10.4-10.5 | 2.6-5.4; 57-81 | 4.2-5.6; 78-98 |
