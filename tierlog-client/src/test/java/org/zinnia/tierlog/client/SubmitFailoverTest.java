@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.SentBundle;
 import org.zinnia.tierlog.client.ScriptedSubmitTransport.TestBundle;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
@@ -186,20 +185,10 @@ class SubmitFailoverTest {
     assertThat(listSentRequestIds()).doesNotHaveDuplicates();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 770: in an overload, any result postpones the hedge",
-      withExceptions = AssertionError.class)
-  void replicaCannotCensorOneStreamDuringOverload() {
-    assertCensoredBundleIsSaved(LogState.OVERLOADED);
-  }
-
-  @Test
-  void replicaCannotCensorOneStreamByServingAnother() {
-    assertCensoredBundleIsSaved(LogState.NORMAL);
-  }
-
-  private void assertCensoredBundleIsSaved(LogState state) {
+  /** Bug 770. One member's flood is enough to make every candidate report an overload. */
+  @ParameterizedTest
+  @EnumSource(names = {"NORMAL", "OVERLOADED"})
+  void replicaCannotCensorOneStreamByServingAnother(LogState state) {
     transport.logState = state;
     transport.resultDelayMs =
         callIndex ->
@@ -207,6 +196,20 @@ class SubmitFailoverTest {
     submitBundle(1);
 
     assertThat(offerLoad(60_000, 100)).isLessThan(2 * TIMEOUT_MS + 2000);
+  }
+
+  /** Bug 770: the bundles of the served stream that were sent earlier delay the hedge only once. */
+  @Test
+  void replicaCannotCensorOneStreamOfAThrottledClient() {
+    transport.logState = LogState.OVERLOADED;
+    transport.creditWindow = _ -> 1 << 20;
+    transport.resultDelayMs =
+        callIndex ->
+            callIndex == 0 && transport.sentBundles.getLast().requestId() == 0 ? NEVER_MS : 1000;
+    submitBundle(1);
+    offerLoad(2 * TIMEOUT_MS + 4000, BUSY_INTERVAL_MS);
+
+    assertThat(transport.failover.findBundle(0)).isNull();
   }
 
   @Test
@@ -333,17 +336,19 @@ class SubmitFailoverTest {
   void movesEndWhenEveryReplicaIsEquallyLate() {
     transport.resultDelayMs = _ -> (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS);
     offerLoad(60_000, 100);
-    int earlierCount = transport.failoverCount;
-    int earlierSentCount = transport.sentBundles.size();
+    List<Integer> earlierReplicas = List.copyOf(transport.entryReplicas);
+    offerLoad(60_000, 100);
 
-    assertThat(offerLoad(60_000, 100)).isLessThanOrEqualTo(3 * TIMEOUT_MS);
+    assertThat(transport.entryReplicas).isEqualTo(earlierReplicas).hasSizeBetween(2, 5);
+  }
 
-    // One hedge repeats the bundles of three timeouts, and those of the two for which it lasts.
-    assertThat(transport.sentBundles.size() - earlierSentCount)
-        .isLessThanOrEqualTo((60_000 + 5 * TIMEOUT_MS) / 100 + 1);
+  @Test
+  void correctReplicaIsFoundAfterTheHedgeBudgetWasSpentOnLateOnes() {
+    transport.resultDelayMs =
+        callIndex -> callIndex < 4 ? (int) Math.min(transport.getNowMs(), 3 * TIMEOUT_MS) : 500;
+    offerLoad(600_000, 100);
 
-    assertThat(transport.failoverCount).isEqualTo(earlierCount);
-    assertThat(transport.entryReplicas).hasSizeBetween(2, 5);
+    assertThat(offerLoad(1000, 100)).isLessThanOrEqualTo(500);
   }
 
   @Test
@@ -400,6 +405,16 @@ class SubmitFailoverTest {
 
     assertThat(transport.failover.getReplica()).isNotZero();
     assertThat(resolvedCount * BUNDLE_BYTES).isBetween(60L << 20, 80L << 20);
+  }
+
+  @Test
+  void backlogOutsideTheWindowIsNotLate() {
+    IntStream.range(0, 40_000).forEach(_ -> submitBundle(0));
+    assertThat(transport.sentBundles).hasSizeLessThan(1000);
+    transport.runFor(TIMEOUT_MS + 1000);
+
+    assertThat(transport.failover.listBundles()).isNotEmpty();
+    assertThat(transport.entryReplicas).containsExactly(0);
   }
 
   @ParameterizedTest

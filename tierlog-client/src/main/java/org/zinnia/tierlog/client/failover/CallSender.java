@@ -2,9 +2,11 @@ package org.zinnia.tierlog.client.failover;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.failover.SubmitFailover.QueuedBundle;
@@ -24,6 +26,9 @@ final class CallSender {
   /** In an overload, a correct replica may be a whole window of batches behind another. */
   private static final int MAX_OVERLOADED_LAG_MS = 900;
 
+  /** A replica that has accepted this much unanswered cost is not withholding credit. */
+  private static final long SATURATED_COST = 32 << 20;
+
   private static final class StreamQueue {
     final NavigableMap<Long, QueuedBundle> unsent = new TreeMap<>();
     long unansweredCost;
@@ -36,7 +41,10 @@ final class CallSender {
   private final SubmitTransport.Call call;
   private final long openedMs;
   private final Map<Integer, StreamQueue> streams = new HashMap<>();
-  private final Map<Long, SentBundle> unanswered = new HashMap<>();
+
+  /** By request id, in the order of sending. */
+  private final SequencedMap<Long, SentBundle> unanswered = new LinkedHashMap<>();
+
   private long sentCost;
   private long unansweredCost;
   private long creditLimit;
@@ -72,6 +80,16 @@ final class CallSender {
         && ((lastHealth.isRecentlyDeposed() && !candidate.isRecentlyDeposed())
             || (candidate.logState() != SubmitTransport.LogState.STALLED
                 && candidate.blockTimeMs() - maxLagMs > lastHealth.blockTimeMs()));
+  }
+
+  /** Returns whether so much is in flight that the wait of unsent bundles is no sign of a fault. */
+  boolean isSaturated() {
+    return unansweredCost >= SATURATED_COST;
+  }
+
+  /** Returns when the oldest unanswered bundle was sent. There must be one. */
+  long getOldestSentMs() {
+    return unanswered.firstEntry().getValue().sentMs();
   }
 
   boolean hasResponded() {

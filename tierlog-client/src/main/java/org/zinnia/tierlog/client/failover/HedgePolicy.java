@@ -19,26 +19,34 @@ final class HedgePolicy {
   /** The budget gains one hedge in this many timeouts. It holds two, and may owe one. */
   private static final int TIMEOUTS_PER_HEDGE = 32;
 
+  /** From the third hedge of one lasting delay on, each halves the budget's gain. */
+  private static final int FREE_HEDGE_COUNT = 2;
+
+  private static final int MAX_BUDGET_HALVINGS = 3;
+
   private final long timeoutMs;
 
   /** Has each replica's time from sending to the result, and the budget, in milliseconds. */
   private final PeerSelector replicas;
 
   private int hedgesSinceResult;
+  private int hedgesSinceTimely;
 
   /**
    * How long the unresolved bundles have waited.
    *
    * @param oldestMs the age of the oldest one
    * @param idleMs the part of that since the last result
+   * @param overtakenMs for how long it had been the oldest when the client sent another bundle that
+   *     has since had its result
    */
-  record Delay(long oldestMs, long idleMs) {
-    static final Delay NONE = new Delay(0, 0);
+  record Delay(long oldestMs, long idleMs, long overtakenMs) {
+    static final Delay NONE = new Delay(0, 0, 0);
 
     /** Deducts the time that the size of the oldest bundle explains. */
     Delay deductTransferTime(int byteCount) {
       int transferMs = byteCount / MIN_BYTES_PER_MS;
-      return new Delay(oldestMs - transferMs, idleMs - transferMs);
+      return new Delay(oldestMs - transferMs, idleMs - transferMs, overtakenMs - transferMs);
     }
   }
 
@@ -78,13 +86,17 @@ final class HedgePolicy {
     boolean isBusy =
         candidate.logState() == SubmitTransport.LogState.OVERLOADED
             || candidate.isRecentlyDeposed();
+    long unservedMs = Math.max(delay.idleMs(), delay.overtakenMs());
     return current.isSlowerThan(candidate)
         || (candidate.logState() != SubmitTransport.LogState.STALLED
-            && (!isBusy || delay.idleMs() >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
+            && (!isBusy || unservedMs >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
   }
 
-  void onTimeElapsed(long elapsedMs) {
-    replicas.depositRetryBudget(elapsedMs);
+  /** A delay that several candidates have not ended is probably that of the whole log. */
+  void onTimeElapsed(long elapsedMs, boolean isLate) {
+    hedgesSinceTimely = isLate ? hedgesSinceTimely : 0;
+    replicas.depositRetryBudget(
+        elapsedMs >> Math.clamp(hedgesSinceTimely - FREE_HEDGE_COUNT, 0, MAX_BUDGET_HALVINGS));
   }
 
   boolean hasBudget() {
@@ -93,6 +105,7 @@ final class HedgePolicy {
 
   void onHedgeStarted() {
     hedgesSinceResult++;
+    hedgesSinceTimely++;
     replicas.tryWithdrawRetryBudget(timeoutMs);
   }
 

@@ -58,6 +58,13 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
 
   private long nextRequestId;
   private long lastResultMs = Long.MIN_VALUE;
+
+  /** When a bundle was last resolved that was the oldest one. */
+  private long oldestResultMs = Long.MIN_VALUE;
+
+  /** The latest time at which the entry replica was sent a bundle that is now resolved. */
+  private long resolvedSentMs = Long.MIN_VALUE;
+
   private int preferredReplica;
   private @Nullable CallSender entry;
 
@@ -158,8 +165,13 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       return;
     }
     lastResultMs = transport.getNowMs();
+    if (bundles.lowerKey(requestId) == null) {
+      oldestResultMs = lastResultMs;
+    }
     if (entry != null) {
       OptionalLong latencyMs = entry.removeBundle(requestId, resolved.bundle());
+      latencyMs.ifPresent(
+          elapsedMs -> resolvedSentMs = Math.max(resolvedSentMs, lastResultMs - elapsedMs));
       policy.onResult(entry, hedge == null ? latencyMs : OptionalLong.empty());
       if (hedge != null) {
         boolean wasHedged = hedge.removeBundle(requestId, resolved.bundle()).isPresent();
@@ -248,7 +260,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private void onTick() {
     isTicking = false;
     if (!bundles.isEmpty()) {
-      policy.onTimeElapsed(getTickMs());
+      policy.onTimeElapsed(getTickMs(), entry == null || policy.isLate(entry, measureDelay()));
       forEachSender(CallSender::pingReplica);
       searchIfDue();
       scheduleTick();
@@ -261,8 +273,13 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     }
     WaitingBundle<B> oldest = bundles.firstEntry().getValue();
     long nowMs = transport.getNowMs();
+    long oldestSinceMs = Math.max(oldest.submittedMs(), oldestResultMs);
+    long waitingSinceMs =
+        entry != null && entry.isSaturated() ? entry.getOldestSentMs() : oldest.submittedMs();
     return new HedgePolicy.Delay(
-            nowMs - oldest.submittedMs(), nowMs - Math.max(oldest.submittedMs(), lastResultMs))
+            nowMs - waitingSinceMs,
+            nowMs - Math.max(oldest.submittedMs(), lastResultMs),
+            Math.max(resolvedSentMs, oldestSinceMs) - oldestSinceMs)
         .deductTransferTime(oldest.bundle().getByteCount());
   }
 
