@@ -37,4 +37,14 @@ public interface Chain {
     }
     return ref.equals(ancestor) && holds(ref);
   }
+
+  /** Returns whether {@code ref} is known to be a proper ancestor of the root. */
+  default boolean precedesRoot(ProposalRef ref) {
+    return false;
+  }
+
+  /** Like {@link #isAncestor}, but the root may have recently passed {@code ancestor}. */
+  default boolean isKnownAncestor(ProposalRef ancestor, ProposalRef descendant) {
+    return isAncestor(precedesRoot(ancestor) ? getRoot() : ancestor, descendant);
+  }
 }

@@ -72,7 +72,7 @@ final class SafetyRules {
     if (!proposal.getView().equals(state.view())
         || !isAnchored(message)
         || !chain.holds(proposal.getRef())
-        || !chain.isAncestor(justify.getProposal(), proposal.getParent())
+        || !chain.isKnownAncestor(justify.getProposal(), proposal.getParent())
         || !isProposedInOneView(proposal)
         || !continuesLastVote(proposal)) {
       return false;
@@ -131,7 +131,7 @@ final class SafetyRules {
     VoteStatement lastVoted = state.lastVoted();
     return proposal.getView().isAbove(lastVoted.view())
         || !lastVoted.getRank().isAbove(proposal.getJustify().getRank())
-        || chain.isAncestor(lastVoted.proposal(), proposal.getParent());
+        || chain.isKnownAncestor(lastVoted.proposal(), proposal.getParent());
   }
 
   /**

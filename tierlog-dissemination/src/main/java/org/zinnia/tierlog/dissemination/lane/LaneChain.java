@@ -1,12 +1,15 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
+import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
@@ -21,6 +24,12 @@ public final class LaneChain implements Chain {
 
   /** In insertion order, so each batch follows its parent. */
   private final SequencedMap<Hash, HeldBatch> batches = new LinkedHashMap<>();
+
+  /**
+   * The root's nearest ancestors, oldest first. A batch that is in transit while an earlier one is
+   * ordered names one of them in its certificate.
+   */
+  private final Deque<ProposalRef> rootAncestors = new ArrayDeque<>();
 
   private ProposalRef root;
   private ProposalRef newest;
@@ -41,6 +50,11 @@ public final class LaneChain implements Chain {
   public @Nullable Proposal getProposal(ProposalRef ref) {
     HeldBatch batch = getBatch(ref);
     return batch == null ? null : batch.proposal();
+  }
+
+  @Override
+  public boolean precedesRoot(ProposalRef ref) {
+    return rootAncestors.contains(ref);
   }
 
   /** Returns the batch added last, or the root. */
@@ -112,6 +126,10 @@ public final class LaneChain implements Chain {
     rootSize += getSize(tip);
     for (HeldBatch batch : getPath(0, tip)) {
       batches.remove(batch.getRef().hash());
+      rootAncestors.add(batch.proposal().getParent());
+      if (rootAncestors.size() > EngineConfig.PIPELINE_DEPTH) {
+        rootAncestors.removeFirst();
+      }
       quotas.onOrdered(batch.source(), HeldBatch.computeSize(batch.proposal()));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -41,6 +42,25 @@ class LaneChainTest {
     assertThat(chain.getPath(1, leftChild))
         .extracting(HeldBatch::getRef)
         .containsExactly(leftChild);
+  }
+
+  /** Bug 830. */
+  @Test
+  void ancestorsThatTheRootHasPassedStayKnownForOnePipelineDepth() {
+    ProposalRef first = add(1, root);
+    ProposalRef sibling = add(2, root);
+    ProposalRef tip = add(1, first);
+    for (int depth = 1; depth <= EngineConfig.PIPELINE_DEPTH; depth++) {
+      chain.advanceRoot(tip);
+      tip = add(1, tip);
+
+      assertThat(chain.isKnownAncestor(first, tip)).isTrue();
+      assertThat(chain.isKnownAncestor(sibling, tip)).isFalse();
+    }
+    assertThat(chain.isKnownAncestor(first, sibling)).isFalse();
+
+    chain.advanceRoot(tip);
+    assertThat(chain.isKnownAncestor(first, tip)).isFalse();
   }
 
   @Test

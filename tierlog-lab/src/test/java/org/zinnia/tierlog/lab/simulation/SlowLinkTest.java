@@ -55,6 +55,16 @@ class SlowLinkTest {
     }
   }
 
+  /** Bug 830: validators refused a batch if tier 2 had ordered past its certificate meanwhile. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void overloadOfTheLinksDeposesNoLeader(long seed) {
+    LoadScenario scenario =
+        new LoadScenario(8, 2, createNetwork(20), 7.6, 400, 10, LoadFault.parse("none"), 5, 25, 0);
+
+    assertThat(new LoadSimulation(scenario, seed).runLoad().leaderChanges()).isEmpty();
+  }
+
   /** Bug 63: the leader sent each batch to all members itself, and saturated its link. */
   @Test
   void largeCommitteeCarriesATwelfthOfItsLinks() {
