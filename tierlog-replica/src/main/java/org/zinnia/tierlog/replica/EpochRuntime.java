@@ -80,7 +80,8 @@ final class EpochRuntime {
             exemption,
             services.diskTrust()::inspectBatch,
             topLayer::isCatchingUp,
-            topLayer::isLeadingThroughHubs);
+            topLayer::isLeadingThroughHubs,
+            load::isOverloaded);
 
     this.dissemination =
         new Dissemination(

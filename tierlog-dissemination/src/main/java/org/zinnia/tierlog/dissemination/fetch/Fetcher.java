@@ -87,6 +87,7 @@ public final class Fetcher {
   private long requestedMs;
   private long shortTimeoutEndMs;
   private boolean hasProgress;
+  private boolean isReplaying;
   private int failureCount;
   private int timeoutExponent;
   private int answerExponent;
@@ -241,6 +242,11 @@ public final class Fetcher {
     return peers.stream().filter(peer -> nearbyPeers.contains(peer) && !isAvoided(peer)).toList();
   }
 
+  /** Declares whether the following requests are those of a replica that is catching up. */
+  public void setReplaying(boolean isReplaying) {
+    this.isReplaying = isReplaying;
+  }
+
   public void setSilenceListener(IntConsumer listener) {
     silenceListener = listener;
   }
@@ -347,9 +353,11 @@ public final class Fetcher {
 
   /**
    * A block waits for the unluckiest of thousands of fetches, which meets several liars in a row.
+   * No block waits for a replay, whose answers queue behind those of the replica's other lanes.
    */
   private boolean isQuickAnswerExpected(int peer) {
     return clock.getNowMs() < shortTimeoutEndMs
+        && !isReplaying
         && timeoutExponent == 0
         && peer != distantPeer
         && nearbyPeers.contains(peer);

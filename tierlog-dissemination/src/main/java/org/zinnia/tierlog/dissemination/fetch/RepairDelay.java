@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination.fetch;
 
+import java.util.function.BooleanSupplier;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
@@ -17,11 +18,13 @@ public final class RepairDelay {
   private final StepClock clock;
   private final long baseDelayMs;
   private final long decayMs;
+  private final BooleanSupplier isOverloaded;
 
   /** When the delay is back at its base. */
   private long restoredMs;
 
-  public RepairDelay(StepClock clock, Timing timing) {
+  public RepairDelay(StepClock clock, Timing timing, BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
     this.clock = clock;
     this.baseDelayMs = timing.repairDelayMs();
     this.decayMs = (long) DECAY_TIMEOUTS * timing.laneTimeoutMs();
@@ -48,7 +51,12 @@ public final class RepairDelay {
     return clock.getNowMs() < restoredMs;
   }
 
+  /**
+   * In an overload, pushes are queued and one base delay apart, so the delay is at least doubled. A
+   * false report gains a liar no more than a late push does.
+   */
   public long getDelayMs() {
-    return baseDelayMs << Math.ceilDiv(Math.max(0, restoredMs - clock.getNowMs()), decayMs);
+    long exponent = Math.ceilDiv(Math.max(0, restoredMs - clock.getNowMs()), decayMs);
+    return baseDelayMs << Math.max(exponent, isOverloaded.getAsBoolean() ? 1 : 0);
   }
 }

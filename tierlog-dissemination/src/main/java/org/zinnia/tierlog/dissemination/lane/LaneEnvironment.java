@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * @param isCatchingUp whether the replica is so far behind that it neither relays nor judges
  * @param isRepairUrgent whether the replica leads tier 2 of a large membership, so that all members
  *     wait for any batch that it lacks
+ * @param isOverloaded whether the leader of the replica's own lane reports a lasting backlog
  */
 public record LaneEnvironment(
     Epoch epoch,
@@ -22,4 +23,5 @@ public record LaneEnvironment(
     RelayExemption exemption,
     Consumer<Proposal> batchInspector,
     BooleanSupplier isCatchingUp,
-    BooleanSupplier isRepairUrgent) {}
+    BooleanSupplier isRepairUrgent,
+    BooleanSupplier isOverloaded) {}

@@ -47,6 +47,7 @@ final class LaneRepair {
   private final Fetcher fetcher;
   private final RepairDelay delay;
   private final ChunkAssembler assembler;
+  private final BooleanSupplier isOverloaded;
   private final BooleanSupplier mayBypassHub;
 
   /** Whether a peer would accept one more subscription of this replica. */
@@ -94,6 +95,7 @@ final class LaneRepair {
       Lane lane,
       OrphanBuffer orphans,
       ChunkAssembler assembler,
+      BooleanSupplier isOverloaded,
       BooleanSupplier mayBypassHub,
       IntPredicate maySubscribe) {
     this.maySubscribe = maySubscribe;
@@ -108,7 +110,8 @@ final class LaneRepair {
     this.chain = lane.getChain();
     this.orphans = orphans;
     this.fetcher = new Fetcher(clock, outbox, random, epoch, lane.getCommittee());
-    this.delay = new RepairDelay(clock, timing);
+    this.isOverloaded = isOverloaded;
+    this.delay = new RepairDelay(clock, timing, isOverloaded);
     this.orderedMs = clock.getNowMs();
     lane.addOrderListener(_ -> orderedMs = clock.getNowMs());
   }
@@ -306,6 +309,7 @@ final class LaneRepair {
   private void sendRequest(
       ProposalRef target, boolean isForVote, boolean isCatchingUp, List<Integer> liveHolders) {
     orphans.onRequested(target);
+    fetcher.setReplaying(isCatchingUp);
     requestedMs = clock.getNowMs();
 
     answerBytes = 0;
@@ -330,11 +334,12 @@ final class LaneRepair {
 
   private List<Integer> listLikelyHolders(boolean isForVote) {
     // Unless a hub is the cause, a late batch means a busy leader, which is then not asked first.
+    // In an overload, answers to its validators would keep the leader late.
+    boolean isRelaySilent =
+        isRelayBehind || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs();
     if (isForVote
         && !fetcher.isAvoided(lane.getLeader())
-        && (isHubSuspected()
-            || isRelayBehind
-            || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs())) {
+        && (isHubSuspected() || (isRelaySilent && !isOverloaded.getAsBoolean()))) {
       return List.of(lane.getLeader());
     }
 

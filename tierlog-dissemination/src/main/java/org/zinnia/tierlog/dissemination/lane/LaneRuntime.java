@@ -87,6 +87,7 @@ final class LaneRuntime {
             lane,
             orphans,
             assembler,
+            environment.isOverloaded(),
             topologies::mayBypassHub,
             peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
     lane.addOrderListener(this::onOrdered);

@@ -64,6 +64,19 @@ class FetcherTest {
     assertThat(silentPeers).containsExactly(1, 2);
   }
 
+  /** Bug 699: a replica that was short of CPU asked several peers for the same batches. */
+  @Test
+  void aReplayAwaitsEachPeerForAWholeTimeout() {
+    fetcher.setReplaying(true);
+    sendRequest();
+    assertThat(isReadyAt(timeoutMs)).isTrue();
+
+    sendRequest();
+
+    assertThat(isReadyAt(2L * timeoutMs - 1)).isFalse();
+    assertThat(isReadyAt(2L * timeoutMs)).isTrue();
+  }
+
   @Test
   void aLostConnectionEndsTheRequestAtOnce() {
     sendRequest();

@@ -53,9 +53,21 @@ class LaneRepairTest {
               new RelayExemption(1, () -> false),
               _ -> {},
               () -> false,
-              () -> isRepairUrgent));
+              () -> isRepairUrgent,
+              () -> this.isOverloaded));
   private final Proposal first = createBatch(lane.getChain().getRoot());
   private final Proposal second = createBatch(first.getRef());
+  private boolean isOverloaded;
+
+  /** Bug 530: replicas that were short of CPU fetched batches that were only queued. */
+  @Test
+  void anOverloadDoublesTheRepairDelay() {
+    isOverloaded = true;
+    offerBatch(first);
+
+    assertThat(isRequestSentAfter(repairDelayMs)).isFalse();
+    assertThat(isRequestSentAfter(repairDelayMs)).isTrue();
+  }
 
   @Test
   void aSubstitutesDuplicateDoesNotLengthenTheRepairDelay() {

@@ -27,6 +27,7 @@ class CatchUpLoadTest {
   private static final int PAUSE_START_MS = 9000;
   private static final int PAUSE_END_MS = 14_000;
 
+  /** Bug 699. */
   @Test
   void pullsFewBatchesTwice() throws IOException {
     NetworkProfile network = NetworkProfile.readFile(Path.of("../networks/continental.json"));

@@ -37,7 +37,7 @@ class FlowControlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "5, 1", "5, 4", "5, 5", "5, 6"})
+  @CsvSource({"2, 1", "5, 1", "5, 2", "5, 3", "5, 4", "5, 5", "5, 6"})
   @Execution(value = ExecutionMode.SAME_THREAD, reason = "each run needs over 2 GB of heap")
   void overloadCostsNoThroughputAndFairMembersSkipTheBacklog(int loadFactor, long seed) {
     LoadScenario scenario =
@@ -48,24 +48,6 @@ class FlowControlTest {
 
     assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
-  }
-
-  @Test
-  @Execution(value = ExecutionMode.SAME_THREAD, reason = "each run needs over 2 GB of heap")
-  @ExpectedToFail(
-      value = "Bug 530: goodput is just below 90%",
-      withExceptions = AssertionError.class)
-  void overloadCostsNoThroughputWithSeedTwo() {
-    overloadCostsNoThroughputAndFairMembersSkipTheBacklog(5, 2);
-  }
-
-  @Test
-  @Execution(value = ExecutionMode.SAME_THREAD, reason = "each run needs over 2 GB of heap")
-  @ExpectedToFail(
-      value = "Bug 530: fair members wait just over 2 s",
-      withExceptions = AssertionError.class)
-  void fairMembersSkipTheBacklogWithSeedThree() {
-    overloadCostsNoThroughputAndFairMembersSkipTheBacklog(5, 3);
   }
 
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */
