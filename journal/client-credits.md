@@ -46,6 +46,16 @@ Tier 2's leader is replaced only after 1.4 s in seed 1.
 
 **That a return needs no overlap.** A new call starts with 128 KiB, so a busy client lost a round trip. The former call now stays in use until the new one responds.
 
+## Two tests that had become looser
+
+| Test of 0.3.0 | What credits had changed | Now |
+|---|---|---|
+| `movesEndWhenEveryReplicaIsEquallyLate`: no new call in the second minute | One hedge in every 32 timeouts, for ever | From the third hedge of one lasting delay on, each halves the budget's gain, down to an eighth. The gain is back at once when bundles are timely |
+| `backlogOutsideTheWindowIsNotLate`: a backlog of 2 GB opens no second call | The wait for credit counted, since a liar can grant too little | It does not count while 32 MiB are unanswered. Those bundles must then be timely themselves |
+
+Both are again as they were. The first costs a client that meets three lying candidates in a row 64 timeouts instead of 32 for its fourth. Stopping the hedges for good, as 0.3.0 did, would leave it with them for ever.
+The second lets a liar hold a member to 32 MiB in flight, which is 80% of the fixed window of 0.3.0.
+
 ## Results
 
 On real processes (8 replicas on four cores, 1,000/s, one run), pausing the busiest member's replica gave a longest wait of 0.88 s.
@@ -55,6 +65,6 @@ The same simulations, as the worst second's p99: `censor:even` 1.7, 2.2 and 2.6 
 ## Limits
 
 - A fault that delays everybody by half a timeout, before candidates report it, makes most clients hedge once: 24 of 28 with throttled leaders. Uploads doubled for two seconds.
-- While candidates report an overload, a liar that gives one result in every two timeouts keeps its client.
+- While candidates report an overload, a liar that saves the oldest bundle every two timeouts keeps its client.
 - Overloads still cause an occasional failover: 6, 1 and 0 in three runs of `overload/links-20`, and 2 and 1 in `overload/disks`. Only the run with none was traced. It had 26 hedges in 100 s, and half of the
   first ones went to the quiet member's replica, which reports no overload because none of its own members is throttled. Each hedge is a chance of a move. Next to try: let every replica learn that a lane's leader throttles anybody.

@@ -1,8 +1,16 @@
-# Bug 699: more batches arrive twice during a catch-up
+# Bug 699: more batches arrived twice during a catch-up
 
-**Found by** `CatchUpLoadTest.pullsFewBatchesTwice`. **Open, and not traced.**
+**Found by** `CatchUpLoadTest.pullsFewBatchesTwice`, in which five slow replicas of 28 pause for 5 s. Duplicates must stay below 5%, and were 5.22%. **Fixed.**
 
-Five slow replicas of 28 pause for 5 s. Duplicates must stay below 5%, and are 5.22% on `ee75413c`. The test passed on `49995d4f`.
-The likeliest cause between them is `791a2c4d`, which opens a new leader's windows at once. That change stays, because the faults
-on [120 machines](../many-machines.md) cost much less with it. The test passes again, with its limit unchanged,
-since the fixes of [bug 800](bug-800-collapse-at-1000-members.md) changed the timing of probes and reminders. That is no explanation.
+**Wrong guess.** `791a2c4d` was suspected, because the test passed before it. It only moved a thin margin.
+
+**Cause.** After one silent peer, a replica gives the peers of its region a third of the request timeout, 100 ms, to begin an answer. That rule is for fetches that a block
+waits for. A slow replica that replays four lanes needs longer than that to read its own input. It took correct peers for silent, which renewed the rule,
+and then received up to three answers for the same range.
+
+**Fix.** A replica that is catching up allows the whole timeout. That alone gave 3.57%, and with the longer repair delay of [bug 530](bug-530-overload-margins.md) 2.98%.
+
+**What remains.** The same scenario with seed 2, which no test runs, has 6.85% after the fix. In the first seconds after the pause, the replica's input queue is longer than even the whole
+timeout, and pushes from before the pause race the first answer. Waiting for as long as pushes arrive would let a lying relay parent hold a replica back by trickling, so that was not built.
+
+**Tests.** That one, and `FetcherTest.aReplayAwaitsEachPeerForAWholeTimeout`.
