@@ -40,6 +40,7 @@ class LaneRepairTest {
           .findFirst()
           .orElseThrow();
   private boolean isRepairUrgent;
+  private boolean isOverloaded;
   private final Dissemination dissemination =
       new Dissemination(
           fixture.clock,
@@ -54,10 +55,9 @@ class LaneRepairTest {
               _ -> {},
               () -> false,
               () -> isRepairUrgent,
-              () -> this.isOverloaded));
+              () -> isOverloaded));
   private final Proposal first = createBatch(lane.getChain().getRoot());
   private final Proposal second = createBatch(first.getRef());
-  private boolean isOverloaded;
 
   /** Bug 530: replicas that were short of CPU fetched batches that were only queued. */
   @Test

@@ -43,6 +43,7 @@ class SourceQuotasTest {
               new RelayExemption(1, () -> false),
               _ -> {},
               () -> false,
+              () -> false,
               () -> false));
 
   @Test

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backlogs and overload on machines with limited CPU, with clients that hedge. */
 class FlowControlTest {
@@ -52,21 +51,13 @@ class FlowControlTest {
 
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */
   @ParameterizedTest
-  @ValueSource(longs = {2, 3, 4, 5, 6})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void overloadOfOneLargeCommitteeDeposesNoLeader(long seed) {
     LoadScenario scenario =
         new LoadScenario(
             40, 1, LoadScenario.CONTINENTAL, 2, 20, 30, LoadFault.parse("none"), 3, 8, 0);
 
     assertThat(new LoadSimulation(scenario, seed).runLoad().leaderChanges()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 63: a leader whose CPU cannot handle its committee's votes in time is deposed",
-      withExceptions = AssertionError.class)
-  void overloadOfOneLargeCommitteeDeposesNoLeaderOnASlowMachine() {
-    overloadOfOneLargeCommitteeDeposesNoLeader(1);
   }
 
   private static LoadResult runLoad(
