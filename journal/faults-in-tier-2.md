@@ -31,8 +31,6 @@ Each figure is one simulated run at 120 members, with seeds 1 and 2 where there 
 | A leader with hubs resigns when even its first vote is late | A first version, which judged only when a vote arrived, had a successor after 961 ms in `throttle_upload:top_leader`. With all leaders throttled it took 1,753 ms, so a missing vote now counts too. Five times the capacity and a withholding third never delayed a first vote by over 40 ms; the threshold is 77 |
 | The smallest regions have the last turns | Not measured. Every transfer ends in an odd round, so the next failure had always drawn from all regions. Liars that avoid those regions now hold up to 40% of the early turns, instead of a third |
 
-**The first three rows are reverted** (commit "Notice a silent leader sooner on long-distance networks"). They change simulated timing, and have run against only part of the test suite.
-
 The targets of 1.5 s, and of 3 s globally, are still missed by these changes alone.
 
 ## Not kept

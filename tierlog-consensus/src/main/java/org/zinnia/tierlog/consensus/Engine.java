@@ -527,8 +527,8 @@ public final class Engine {
     if (view.round() == pacemaker.getRound()) {
       timer.onProgress(getCommittedHeight());
       pacemaker.onProgress();
-      // Any collector's certificate shows a leader alive, but a lane's also arrive late, in blocks.
-      if (config.usesHubs()) {
+      // A certificate of a block that a hub has withheld shows that the leader is alive.
+      if (config.usesHubs() && !voter.hasAccepted(highest.getProposal().height())) {
         timer.onLeaderMessage();
       }
     }

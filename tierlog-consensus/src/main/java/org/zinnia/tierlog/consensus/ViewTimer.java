@@ -49,6 +49,7 @@ final class ViewTimer {
   private long lastPollMs;
   private long timelySinceMs;
   private long workOverdueSinceMs = NEVER;
+  private boolean hasHeardLeader;
   private boolean isConnectionLost;
   private boolean hasLeaderReportedLateness;
 
@@ -81,6 +82,7 @@ final class ViewTimer {
 
   void onNewView() {
     votes.clear();
+    hasHeardLeader = false;
     hasLeaderReportedLateness = false;
     isConnectionLost = false;
     lastMessageMs = clock.getNowMs();
@@ -99,6 +101,7 @@ final class ViewTimer {
   }
 
   void onLeaderMessage() {
+    hasHeardLeader = true;
     lastMessageMs = clock.getNowMs();
   }
 
@@ -150,7 +153,11 @@ final class ViewTimer {
     lastPollMs = nowMs;
     clock.schedulePoll(nowMs + config.getKeepaliveIntervalMs());
     long factor = Math.clamp(getBackoffFactor(), getColdFactor(), MAX_SILENCE_FACTOR);
-    return isConnectionLost || clock.isDue(lastMessageMs + factor * config.getSilenceTimeoutMs());
+    int timeoutMs =
+        hasHeardLeader && factor == 1
+            ? config.getKeepaliveTimeoutMs()
+            : config.getSilenceTimeoutMs();
+    return isConnectionLost || clock.isDue(lastMessageMs + factor * timeoutMs);
   }
 
   /**

@@ -78,6 +78,10 @@ final class Voter {
     return proposal.getHeight() > Math.max(acceptedHeight, chain.getRoot().height());
   }
 
+  boolean hasAccepted(long height) {
+    return height <= acceptedHeight;
+  }
+
   void onNewView(QuorumCertificate base) {
     highestBase = base;
     requestedBase = base;

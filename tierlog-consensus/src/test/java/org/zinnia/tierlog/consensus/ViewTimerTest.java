@@ -8,7 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 class ViewTimerTest {
   private final ValidatorFixture fixture =
@@ -34,6 +36,26 @@ class ViewTimerTest {
     isLeaderSilent = true;
     failRounds(roundCount);
     assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedHalfTimeouts * (TIMEOUT_MS / 2L));
+  }
+
+  @Test
+  void aLeaderThatWasHeardGetsOneRoundTripAndAKeepaliveIntervalOnAGlobalNetwork() {
+    EngineConfig config =
+        new EngineConfig(
+            fixture.config.validators(),
+            fixture.config.self(),
+            fixture.config.signer(),
+            50,
+            Timing.derive(Parameters.derive(350, 4, 1)));
+    StepClock clock = new StepClock(0, 0);
+    ViewTimer globalTimer = new ViewTimer(config, clock);
+    globalTimer.onLeaderMessage();
+
+    while (!globalTimer.pollSilence()) {
+      clock.setTime(clock.getNowMs() + 1, 0);
+    }
+
+    assertThat(clock.getNowMs()).isEqualTo(560).isLessThan(config.getSilenceTimeoutMs());
   }
 
   @Test
