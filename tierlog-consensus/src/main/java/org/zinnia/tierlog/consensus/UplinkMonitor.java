@@ -58,6 +58,6 @@ final class UplinkMonitor {
 
   /** Only a change within the view counts, so a slow network replaces no series of leaders. */
   private boolean isLate(long delayMs) {
-    return delayMs - minDelayMs > config.roundTripMs() / 2;
+    return delayMs - minDelayMs > config.roundTripMs() / 3;
   }
 }
