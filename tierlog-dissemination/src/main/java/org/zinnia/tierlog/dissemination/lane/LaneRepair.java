@@ -253,9 +253,7 @@ final class LaneRepair {
 
     // A view change waits for this batch, and the failed leader's relays will not deliver it.
     List<Integer> liveHolders =
-        voter == null || neededForVote == null || isCatchingUp
-            ? List.of()
-            : voter.listLiveHolders();
+        missing == null || isCatchingUp ? List.of() : listLiveHolders(voter, missing);
     if (!liveHolders.isEmpty() && !isViewChangeWaiting) {
       fetcher.abandonRequestUnlessTo(liveHolders);
     }
@@ -267,6 +265,17 @@ final class LaneRepair {
       sendRequest(
           orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp, liveHolders);
     }
+  }
+
+  /** Lists the running peers that hold {@code missing}, if a new view starts from it. */
+  private List<Integer> listLiveHolders(@Nullable LaneVoter voter, ProposalRef missing) {
+    List<Integer> signers =
+        voter == null || voter.getMissingProposal() == null ? List.of() : voter.listLiveHolders();
+    return signers.isEmpty()
+        ? orphans.listViewBaseHolders(orphans.findGap(missing)).stream()
+            .filter(peer -> !fetcher.isAvoided(peer))
+            .toList()
+        : signers;
   }
 
   /**

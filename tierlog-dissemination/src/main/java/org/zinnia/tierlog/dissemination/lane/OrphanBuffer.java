@@ -2,10 +2,12 @@ package org.zinnia.tierlog.dissemination.lane;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Batches that arrived before their parent, kept so that only the gap has to be fetched. */
 final class OrphanBuffer {
@@ -67,6 +69,23 @@ final class OrphanBuffer {
 
   @Nullable ProposalRef getNewest() {
     return orphans.isEmpty() ? null : orphans.lastEntry().getKey();
+  }
+
+  /**
+   * Lists the senders of the orphans that begin a view on {@code base}. A replica relays only what
+   * it has stored, so they hold that batch.
+   */
+  List<Integer> listViewBaseHolders(ProposalRef base) {
+    return orphans.values().stream()
+        .filter(orphan -> orphan.proposal().getParent().equals(base))
+        .filter(orphan -> isFirstOfView(orphan.proposal()))
+        .map(Arrival::sender)
+        .toList();
+  }
+
+  private static boolean isFirstOfView(Proposal batch) {
+    return batch.getParent().equals(batch.getJustify().getProposal())
+        && batch.getView().isAbove(batch.getJustify().getView());
   }
 
   /** Returns the highest batch at or below {@code ref} that is not in this buffer. */

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -134,6 +135,20 @@ class LaneRepairTest {
   private QuorumCertificate forgeCommit(Proposal batch) {
     return new QuorumCertificate(
         fixture.cluster.certifyCommit(batch).statement(), AggregateSignature.NONE);
+  }
+
+  /** Bug 820: it was requested after the repair delay, from a peer that might be paused. */
+  @Test
+  void theBaseOfANewViewIsFetchedAtOnceFromTheSenderOfItsChild() {
+    QuorumCertificate base = fixture.cluster.certify(first.createVoteStatement());
+    Proposal child =
+        new Proposal(new View(1, 0), first.getRef(), base, List.of(), BatchBody.EMPTY.getBatch());
+
+    deliverBatch(relayParent, child, /* isPulled= */ false);
+
+    assertThat(isRequestSentAfter(0)).isTrue();
+    deliverBatch(relayParent, first, /* isPulled= */ true);
+    assertThat(lane.getChain().holds(child.getRef())).isTrue();
   }
 
   @Test
