@@ -133,6 +133,10 @@ public final class ProposalSender {
               message.viewCertificate(),
               topologies.getLatest().plan().getWeights());
       publishedRoles = null;
+      if (message.viewCertificate() != null) {
+        // The previous leader's link may be what has failed, and would delay its own request.
+        selector.exemptMember(committee.getLeader(proposal.getJustify().getView()));
+      }
     }
     hasLargeBatches |= relay.isLarge(proposal);
     selector.onProposal(proposal);

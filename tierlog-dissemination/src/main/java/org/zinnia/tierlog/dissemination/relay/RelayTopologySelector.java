@@ -83,16 +83,20 @@ final class RelayTopologySelector {
     }
   }
 
+  /** Leaves {@code member} out of the relays for one lease. */
+  void exemptMember(int member) {
+    exemptUntilMs[committee.getIndex(member)] = clock.getNowMs() + Relay.getLeaseMs(parameters);
+  }
+
   void onConnectionLost(int member) {
     votedHeights[committee.getIndex(member)] = NO_VOTE;
   }
 
   void onReport(int member, PeerMessage.RelayReport report) {
-    int slot = committee.getIndex(member);
     if (report.isExempt()) {
-      exemptUntilMs[slot] = clock.getNowMs() + Relay.getLeaseMs(parameters);
+      exemptMember(member);
     }
-    weights.onReport(slot, report.queueDelayMs(), clock.getNowMs());
+    weights.onReport(committee.getIndex(member), report.queueDelayMs(), clock.getNowMs());
   }
 
   List<Integer> listWeights() {

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 
@@ -82,6 +83,44 @@ class LaneLeaderTest {
 
     assertThat(client.getSavedCount()).isOne();
     assertThat(routes).containsOnly(PeerMessage.BundleForward.Route.ENTRY);
+  }
+
+  /** Bug 822: a leader that had been replaced for its slow link relayed its successor's batches. */
+  @Test
+  void replacedLeaderIsNoRelayInTheFirstTopologyOfItsSuccessor() {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(7, 1, Scenario.CONTINENTAL).withLeaderRegion(),
+            Invariant::createSafetyInvariants);
+    cluster.addClient(new StreamId(0, 0), 100, 0);
+    cluster.getScheduler().runFor(8000);
+    ValidatorSet committee = cluster.getEpoch(0).getCommittees().getFirst();
+    int leader = committee.getLeader(View.FIRST);
+    List<PeerMessage.RelayTopology> topologies = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.RelayTopology topology
+                && topology.viewCertificate() != null) {
+              topologies.add(topology);
+            }
+          }
+        });
+
+    cluster
+        .getNetwork()
+        .stallConnections(
+            List.of(cluster.getMachines().get(leader)),
+            cluster.getMachines(),
+            TrafficClass.BULK,
+            cluster.getScheduler().getNowMs() + 5000);
+    cluster.getScheduler().runUntil(() -> !topologies.isEmpty(), 5000);
+
+    PeerMessage.RelayTopology first = topologies.getFirst();
+    assertThat(first.roles().absentMembers().get(leader)).isFalse();
+    assertThat(first.roles().relaySlots().get(committee.getIndex(leader))).isFalse();
   }
 
   /** Bug 72: an epoch's first leader had its grace period although its process was down. */
