@@ -247,6 +247,17 @@ class SubmitFailoverTest {
   }
 
   @Test
+  void deposedReplicaIsLeftWithinHalfATimeoutOfTheFirstLateResult() {
+    offerLoad(5000, 100);
+    transport.deposedReplicas.add(0);
+    transport.resultDelayMs = callIndex -> callIndex == 0 ? 2 * TIMEOUT_MS : 500;
+
+    offerLoad(500 + TIMEOUT_MS * 2 / 5, 100);
+
+    assertThat(transport.entryReplicas).hasSize(2);
+  }
+
+  @Test
   void replicaWhoseResultsAreAllLateIsLeft() {
     offerLoad(5000, 100);
     transport.resultDelayMs =

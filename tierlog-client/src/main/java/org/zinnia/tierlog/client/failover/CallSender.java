@@ -92,6 +92,10 @@ final class CallSender {
     return unanswered.firstEntry().getValue().sentMs();
   }
 
+  boolean isRecentlyDeposed() {
+    return lastHealth != null && lastHealth.isRecentlyDeposed();
+  }
+
   boolean hasResponded() {
     return hasResponded;
   }

@@ -63,9 +63,13 @@ final class HedgePolicy {
                 /* maxRetryBudget= */ 2 * timeoutMs));
   }
 
-  /** Half a timeout lets a correct entry replica try a second lane first. */
+  /**
+   * Half a timeout lets a correct entry replica try a second lane first. That cannot help if its
+   * own link is slow, which is likely when a quorum has just replaced it as a leader.
+   */
   boolean isLate(CallSender entry, Delay delay) {
-    return delay.oldestMs() >= getUsualLatencyMs(entry) + timeoutMs / 2;
+    long toleranceMs = entry.isRecentlyDeposed() ? timeoutMs / 8 : timeoutMs / 2;
+    return delay.oldestMs() >= getUsualLatencyMs(entry) + toleranceMs;
   }
 
   boolean isStarved(Delay delay) {
