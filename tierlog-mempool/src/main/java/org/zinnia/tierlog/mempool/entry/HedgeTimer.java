@@ -79,10 +79,14 @@ final class HedgeTimer {
 
     boolean isThrottled = isRecovering() || sender.isThrottled(lane, stream.getId().member());
     // Lying leaders also lengthen the order delay, by stalling tier 2 or by proposing two branches.
-    long overloadDelayMs = load.isOverloaded() ? load.getOrderDelayMs() * 3 / 2 : 0;
+    long orderDelayMs =
+        Math.min(
+            load.getOrderDelayMs(),
+            load.isOverloaded() ? Long.MAX_VALUE : timing.minHedgeDelayMs());
     long usualMs =
         Math.max(
-            isThrottled ? selector.getUsualLatencyMs() : overloadDelayMs, timing.minHedgeDelayMs());
+            isThrottled ? selector.getUsualLatencyMs() : orderDelayMs * 3 / 2,
+            timing.minHedgeDelayMs());
     double baseMs = usualMs + computeTransferMs(stream, bundle);
     if (elapsedMs <= baseMs || lane.getSilenceMs() >= 2 * usualMs) {
       return elapsedMs / baseMs;

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -36,6 +38,7 @@ class StreamRoutingTest {
   private final Timing timing = epoch.getTiming();
   private final Lane home = fixture.lanes.get((epoch.getLane(0) + 1) % LANE_COUNT);
   private final List<PeerMessage.BundleForward> forwards = new ArrayList<>();
+  private final LoadMeter load = new LoadMeter(fixture.clock, timing, MEMBER_COUNT, LANE_COUNT);
 
   /** It is no validator, so that every bundle passes the network. */
   private final EntryReplica entry =
@@ -48,7 +51,7 @@ class StreamRoutingTest {
           fixture.random,
           epoch,
           fixture.lanes,
-          new LoadMeter(fixture.clock, timing, MEMBER_COUNT, LANE_COUNT),
+          load,
           fixture.counters);
 
   @BeforeEach
@@ -111,6 +114,23 @@ class StreamRoutingTest {
 
     assertThat(forwards.getLast().engine().lane()).isNotEqualTo(home.getIndex());
     assertThat(entry.getLoadState().hedgeCount()).isOne();
+  }
+
+  /** Bug 821: lying leaders lengthened the order delay, and with it every hedge's timeout. */
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aLongOrderDelayDefersAHedgeOnlyInAnOverload(boolean isOverloaded, int expectedHedgeCount) {
+    // For four target delays after the start, every member counts as throttled.
+    runFor(4L * timing.targetDelayMs());
+    IntStream.range(0, 32).forEach(_ -> load.sampleBacklog(Integer.MAX_VALUE));
+    if (isOverloaded) {
+      load.onOverloadNotice();
+    }
+    submitBundles(1);
+
+    runFor(timing.minHedgeDelayMs() * 9L / 4);
+
+    assertThat(entry.getLoadState().hedgeCount()).isEqualTo(expectedHedgeCount);
   }
 
   @Test
