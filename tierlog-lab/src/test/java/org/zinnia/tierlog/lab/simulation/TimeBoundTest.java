@@ -63,6 +63,12 @@ class TimeBoundTest {
     checkWorstSecond("delay_to_deadlines:even", 3000);
   }
 
+  /** Bug 823: streams drained in order to leave lanes that only tier 2 had made slow. */
+  @Test
+  void streamsStayInTheirLanesWhileTierTwoDelaysUpToItsDeadline() {
+    assertThat(runLoad("delay_to_deadlines:even", 8).worstP99Ms()).isLessThan(2000);
+  }
+
   private static void checkWorstSecond(String fault, long boundMs) {
     for (long seed = 1; seed <= SEED_COUNT; seed++) {
       assertThat(runLoad(fault, seed).worstP99Ms()).as("seed %d", seed).isLessThan(boundMs);

@@ -156,6 +156,10 @@ final class LaneSelector {
    */
   Optional<Lane> findBetterLane(
       StreamId stream, Lane current, boolean isThrottled, Predicate<Lane> hasSpareCredit) {
+    // Draining takes the lane's latency, and gains nothing if tier 2 is slow with every lane.
+    if (!isThrottled && load.isCongested() && !load.isOverloaded()) {
+      return Optional.empty();
+    }
     long maxLatencyMs = getLatencyMs(current) + epoch.getTiming().roundTripMs();
     List<Lane> candidates =
         lanes.stream()
