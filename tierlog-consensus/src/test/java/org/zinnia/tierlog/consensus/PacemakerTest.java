@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
@@ -31,6 +33,20 @@ class PacemakerTest {
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
     runWithKeepalives(view, 1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, LATE_COMMIT", "true, OVERDUE_WORK"})
+  void theCauseOfARepeatedTimeoutVoteIsReportedOnce(boolean isCensoring, TimeoutCause expected) {
+    fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
+    View view = fixture.findPeerView();
+    fixture.deliver(
+        fixture.validators.getLeader(view), fixture.createNewView(view, fixture.genesis));
+    fixture.host.isLeaderCensoring = isCensoring;
+
+    runWithKeepalives(view, 3 * TIMEOUT_MS);
+
+    assertThat(fixture.host.timeoutCauses).containsExactly(expected);
   }
 
   @Test

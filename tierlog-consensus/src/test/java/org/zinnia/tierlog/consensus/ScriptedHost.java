@@ -25,6 +25,7 @@ final class ScriptedHost implements EngineHost, Chain {
 
   final List<Sent> sent = new ArrayList<>();
   final List<QuorumCertificate> commits = new ArrayList<>();
+  final List<TimeoutCause> timeoutCauses = new ArrayList<>();
   final List<Integer> accusedMembers = new ArrayList<>();
   EngineState durableState;
   boolean isDiskTrusted = true;
@@ -117,6 +118,11 @@ final class ScriptedHost implements EngineHost, Chain {
   @Override
   public void onCommit(QuorumCertificate certificate) {
     commits.add(certificate);
+  }
+
+  @Override
+  public void onTimeoutVoteSent(long round, TimeoutCause cause) {
+    timeoutCauses.add(cause);
   }
 
   @Override

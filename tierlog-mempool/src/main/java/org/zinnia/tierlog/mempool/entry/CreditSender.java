@@ -129,6 +129,11 @@ final class CreditSender {
     }
   }
 
+  /** Returns whether the lane's bundles are sent through a validator other than its leader. */
+  boolean isPathIndirect(Lane lane) {
+    return getReceiver(lane) != lane.getLeader();
+  }
+
   void onGrant(int sender, PeerMessage.CreditGrant grant) {
     Lane lane = lanes.get(grant.engine().lane());
     if (sender == lane.getLeader()

@@ -194,14 +194,16 @@ final class StreamRouter {
     if (timer.isEscalationDue(stream, bundle)) {
       outbox.forwardBundle(committee.getMembers(), committee.getEngine(), Route.ESCALATED, bundle);
     }
-    if (load.isCongested() || HedgeTimer.isLarge(bundle.getByteCount())) {
-      return;
-    }
-
-    if (selector.isFailing(nextLane)) {
+    // A queue may explain the delay, but a validator on the path may also be down.
+    boolean mayBeQueued = load.isCongested() || HedgeTimer.isLarge(bundle.getByteCount());
+    if (sender.isPathIndirect(lane) || (!mayBeQueued && selector.isFailing(nextLane))) {
       long sentMs = clock.getNowMs() - stream.getUnbatchedMs(clock.getNowMs());
       sender.switchPath(lane, sentMs, random);
-    } else if (stream.getHedgeCount() > 0 && hasSpareCapacity(stream, lane)) {
+    }
+    if (!mayBeQueued
+        && !selector.isFailing(nextLane)
+        && stream.getHedgeCount() > 0
+        && hasSpareCapacity(stream, lane)) {
       for (Lane other : lanes) {
         if (!other.equals(nextLane) && !selector.isFailing(other)) {
           outbox.forwardBundle(

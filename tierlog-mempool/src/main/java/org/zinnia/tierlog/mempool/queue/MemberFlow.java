@@ -2,6 +2,8 @@ package org.zinnia.tierlog.mempool.queue;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SequencedMap;
@@ -102,6 +104,9 @@ final class MemberFlow implements Flow {
 
   /** Shortens streams from their ends: first those with a gap, then the costliest. */
   private void dropExcess(long maxCost) {
+    if (cost > maxCost) {
+      streams.values().forEach(this::dropCoveredBundles);
+    }
     while (cost > maxCost) {
       StreamSummary victim =
           streams.keySet().stream()
@@ -119,6 +124,28 @@ final class MemberFlow implements Flow {
       stream.pollLastEntry();
       if (stream.isEmpty()) {
         streams.remove(victim.key());
+      }
+    }
+  }
+
+  /**
+   * Drops the bundles whose instructions their neighbours hold too. Two entry replicas may send one
+   * stream with different bundle boundaries, and neither knows of the other's use of the credit.
+   */
+  private void dropCoveredBundles(NavigableMap<Long, VerifiedBundle> stream) {
+    long endSequence = getHead(stream).firstSequence();
+    for (VerifiedBundle bundle : List.copyOf(stream.values())) {
+      BundleHeader header = bundle.getHeader();
+      Map.Entry<Long, VerifiedBundle> next = stream.higherEntry(header.firstSequence());
+      boolean isCoveredByNext =
+          next != null
+              && next.getKey() <= endSequence
+              && next.getValue().getHeader().getEndSequence() >= header.getEndSequence();
+      if (header.getEndSequence() <= endSequence || isCoveredByNext) {
+        stream.remove(header.firstSequence());
+        cost -= Cost.computeBundleCost(bundle);
+      } else {
+        endSequence = header.getEndSequence();
       }
     }
   }

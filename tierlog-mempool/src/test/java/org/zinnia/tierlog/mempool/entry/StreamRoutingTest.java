@@ -3,6 +3,7 @@ package org.zinnia.tierlog.mempool.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,16 +39,14 @@ class StreamRoutingTest {
   private final Timing timing = epoch.getTiming();
   private final Lane home = fixture.lanes.get((epoch.getLane(0) + 1) % LANE_COUNT);
   private final List<PeerMessage.BundleForward> forwards = new ArrayList<>();
+  private final List<Integer> validatorReceivers = new ArrayList<>();
   private final LoadMeter load = new LoadMeter(fixture.clock, timing, MEMBER_COUNT, LANE_COUNT);
 
   /** It is no validator, so that every bundle passes the network. */
   private final EntryReplica entry =
       new EntryReplica(
           fixture.clock,
-          new Outbox(
-              MEMBER_COUNT,
-              (_, message) -> forwards.add((PeerMessage.BundleForward) message),
-              fixture.clock),
+          new Outbox(MEMBER_COUNT, this::recordForward, fixture.clock),
           fixture.random,
           epoch,
           fixture.lanes,
@@ -156,6 +155,31 @@ class StreamRoutingTest {
     assertThat(forwards)
         .extracting(forward -> forward.engine().lane())
         .containsExactly(home.getIndex(), home.getIndex());
+  }
+
+  /** Bug 801: while the log was congested, a stream stayed with a validator that was down. */
+  @Test
+  void aSilentValidatorIsReplacedInACongestedLogToo() {
+    entry.submit(fixture.cluster.createBundle(STREAM, 0, 1, 1));
+    while (validatorReceivers.isEmpty()) {
+      runFor(timing.laneIntervalMs());
+    }
+
+    for (int step = 0; step < 16; step++) {
+      IntStream.range(0, 8).forEach(_ -> load.sampleBacklog(Integer.MAX_VALUE));
+      runFor(timing.targetDelayMs());
+    }
+
+    assertThat(load.isCongested()).isTrue();
+    assertThat(validatorReceivers).doesNotHaveDuplicates();
+  }
+
+  private void recordForward(Collection<Integer> members, PeerMessage message) {
+    forwards.add((PeerMessage.BundleForward) message);
+    int leader = fixture.lanes.get(forwards.getLast().engine().lane()).getLeader();
+    if (forwards.getLast().route() != Route.ESCALATED && !members.contains(leader)) {
+      validatorReceivers.addAll(members);
+    }
   }
 
   private void runWithBusyHomeLane(long durationMs) {

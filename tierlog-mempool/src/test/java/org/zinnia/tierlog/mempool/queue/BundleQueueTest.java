@@ -39,6 +39,20 @@ class BundleQueueTest {
     assertThat(takeBundles(2L * LARGE_BYTES)).contains(other);
   }
 
+  /** Bug 801: the leader dropped the end of a stream that was within its member's limit. */
+  @Test
+  void copiesWithOtherBoundariesDisplaceNoInstruction() {
+    int instructionBytes = Limits.MAX_BATCH_BYTES / 30;
+    for (int count : List.of(6, 2)) {
+      for (int sequence = 0; sequence < 24; sequence += count) {
+        offerBundle(cluster.createBundle(new StreamId(0, 0), sequence, count, instructionBytes));
+      }
+    }
+
+    assertThat(takeBundles(Limits.MAX_BATCH_BYTES).getLast().getHeader().getEndSequence())
+        .isEqualTo(24);
+  }
+
   @Test
   void backloggedMembersGetEqualBytesWhateverTheirBundleSize() {
     useUpShares(2);

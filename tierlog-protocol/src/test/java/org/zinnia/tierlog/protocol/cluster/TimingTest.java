@@ -3,6 +3,7 @@ package org.zinnia.tierlog.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -39,5 +40,14 @@ class TimingTest {
                 timing.blockTimeoutMs(),
                 timing.orderDeadlineMs()))
         .isSorted();
+  }
+
+  /** Bug 800: the deadline at 992 members was shorter than the leader's remedy for a late batch. */
+  @Example
+  void theOrderDeadlineCoversTheFanOutOfALargeMembership() {
+    Timing timing = Timing.derive(Parameters.derive(154, 2, 40).scaleForMembers(992));
+
+    assertThat(timing.computeOrderDeadlineMs(120)).isEqualTo(timing.orderDeadlineMs());
+    assertThat(timing.computeOrderDeadlineMs(992)).isEqualTo(2735);
   }
 }
