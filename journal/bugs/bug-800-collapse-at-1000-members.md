@@ -1,6 +1,8 @@
 # Bug 800: at 1,000 members, each new leader of tier 2 is overloaded by its own remedies
 
-Open. **Found by** the first run of 992 members on real machines, at `8ef54e1f`: 40 lanes, continental delays, and 248 eight-core VMs with four
+**The collapse is [fixed](#the-fixes), but 992 members still [miss the target load](#the-second-cluster).** The sections before those two describe the code as it was.
+
+**Found by** the first run of 992 members on real machines, at `8ef54e1f`: 40 lanes, continental delays, and 248 eight-core VMs with four
 replicas and a user-space tunnel each. At 40,000/s the p50 was 1.5 s for 25 s. Tier 2 then changed its leader 19 times in 112 s, and a second run at
 120,000/s saved 14%. Times below count from the start of the first run's load.
 
@@ -117,18 +119,68 @@ One complete run with fixes 1 and 2 saved everything. Its p99 was 2.4 s in the w
 **Wrong guess.** We expected to need a model of step 4, since the simulator charges nothing for a poll. With 80 ns for each scanned certificate and 280 messages between polls, the
 leader's backlog was 5.1 s instead of 4.4 s, and the outcome the same. The simulated leader is bound by its cost for each message, and the real one mostly by its polls, so a real cluster may need both fixes.
 
-## Proposed fixes
+## What the first leader's counters show
 
-| | Change | State |
-|---|---|---|
-| 1 | A probe announces one blocked lane, in rotation | Commit `8983af38`, not in the product. It may slow the repair when several committees withhold batches, so run the liar and fault tests first |
-| 2 | Search only distinct certificates | Commit `255261d2`, not in the product |
-| 3 | A replica sends one reminder in a period, for a lane that its id and a rotation select | Tried only. The reminder also verifies the certificate, so an overdue lane would need its own verification before a timeout vote |
-| 4 | Do not probe before the view has a certified block. Double the interval of repeated proposals | Not measured alone |
-| 5 | Log the cause of each timeout vote | Not built. Without it, another run cannot explain its first stall |
-| 6 | Send only a status's changed lanes. Return members to their hubs sooner. Add the fan-out time to the order deadline | Not built |
+A second reading of member 300's counters answered three questions.
 
-Fix 2 does not bound what liars can store: each may still send 16 distinct forged certificates for each lane, which every changed lane's poll scans. That was found by reading, and not tested.
+**Why did it send each block directly to 292 members?** It received 116,593 direct votes for 521 blocks, 224 for each, so retransmissions were the smaller part. It also
+sent about 31 broadcasts to hubs for each proposal or announcement, so few groups lacked a hub. The direct routes were thus those of single members, which one pause of
+the member or of its hub had made direct for up to 54 s. *Wrong guesses:* that hubs were dropped with a long backoff, and that a retransmission overtook the hubs' copies of younger blocks.
 
-**Before another run,** apply 1, 2 and 5, and have the command above recover on several seeds, also with `--load-mb-s 48`. Then replace VMs with over three cores of steal, warm the JVMs at a low
-rate, raise it in steps, and record TCP's retransmission counters and a profile of tier 2's leader.
+**Why 840 MB of statuses?** Those direct members sent 138,049 full statuses, 448 MB. The hubs' 65,729 reports were the other 397 MB.
+
+**Why did it miss the order deadline?** Probably because it lacked batches itself. It sent 549 requests for batches, and the three replicas beside it 54 to 77. It probed 13 times at most, and it probes
+only for batches that it holds. Of 10,160 certificates, 262 waited over 2 s for a block. A replica waited up to three repair delays for a relay parent that was still delivering, and each
+could grow eightfold, to 5.3 s in all. With 8% of the relays slow, nearly every leader has such a parent in one of 40 lanes. This is circumstantial too: a leader also learns of commits sooner than others do.
+
+## The fixes
+
+Commits `67f7c0dd` and `1a608c6d`:
+
+| Change | Test |
+|---|---|
+| A probe announces one lane, and waits for the view's first certificate | Only simulated, as "fix 1" above. The next row's test bounds probes, but has too few to fail |
+| A replica sends two reminders in a period: for the lane that its id selects, and for one other. One alone would have made a second late lane wait past the deadline | `HubTest.theLeadersMessagesInAStallDoNotGrowWithTheLaneCount` |
+| Repeated proposals back off | The same |
+| A replica sends one status before a view's first proposal | None |
+| A member returns to its hub after four timeouts, and four times later after each further bypass | `HubTableTest.aMemberReturnsToItsHubAndLaterAfterEachFurtherBypass` |
+| A leader with hubs fetches after one repair delay | `LaneRepairTest.anUrgentRepairIgnoresALengthenedDelay` |
+| The order deadline covers two fan-outs: 2,735 ms instead of 1,394 at 992 members, and 38 ms more at 300. A censoring leader gains as much | `TimingTest` |
+| A lane searches only distinct certificates | `LaneCertificatesTest` |
+| It keeps one from each sender outside its committee, and a forger is ignored in all lanes. Otherwise 330 liars could cost a pairing in each of 40 lanes, 18 s in all | Two tests in `LaneRepairTest` |
+| A replica logs the cause of each timeout vote | `PacemakerTest.theCauseOfARepeatedTimeoutVoteIsReportedOnce` |
+
+**Not built: shorter statuses.** A status still has 80 B for each lane. Through hubs that was 5 MB/s at the leader, a tenth of the target's log, and a shorter one needs a new message format.
+Only hubs that merge their groups' statuses would remove the product of lanes and members.
+
+The changes were simulated only together, each case once:
+
+| Simulation | Result |
+|---|---|
+| The command above, with `--duration-s 6` | The first successor stays. Blocks in each second: 1, 4, 9, 9, 8. Everything is saved. The p99 is 2.4 s for the second before the pause, and 1.0 s from the third second on |
+| The same cluster without that fault. 8% of the machines have 60 MB/s, and pause for up to 0.9 s about every 1.2 s | The p99 is 1.2 to 1.7 s in each second. Tier 2 keeps its leader, which sends a block directly to 40 to 210 members. Four lanes change theirs. The old code was not run |
+| `--members 120 --committees 12 --load-mb-s 16 --capacity-mb-s 100 --fault overload_2x`, in case the leader's early fetches feed an overload | A goodput of 30 MB/s against 31 before, and 10% of duplicates in both |
+
+## The second cluster
+
+Commit `66730b53` ran on 248 such VMs, with `round_trip_ms` 251 instead of 154, because round trips between the first cluster's protocol threads had been about 300 ms.
+That lengthens every timeout, so the gains below belong to the fixes and to that parameter together. Each step was measured for 11 to 15 s.
+
+| Offered | Saved within 20 s of the end | p50, p99 | Leaders replaced: tier 2, lanes | A lane's first round | Mean round trip to a region |
+|---|---|---|---|---|---|
+| 10,000/s | All | 0.97 s, 1.5 s | 0, 0 | 86 ms | 39 to 68 ms |
+| 35,000/s (one generator of eight missed its start) | All | 1.1 to 1.3 s, 1.5 to 1.8 s, by generator | 0, at least 1 | 117 ms | 50 to 182 ms |
+| 80,000/s | All | 9.7 s, 20 s | 4, 15 | 367 ms | 202 to 291 ms |
+| 120,000/s | 99.4%, against 14% before | 14 s, 29 s | 6, 54 | 466 ms | 208 to 523 ms |
+
+**The target, a p99 of 2 s at 120,000/s, is missed.** The cluster carried about 50,000 to 70,000/s.
+
+- **The collapse did not recur.** The longest gap between commits was 0.6 s at 80,000/s and 1.7 s at 120,000/s, and the backlog drained.
+- **The limit is probably the machines' or their tunnels' throughput.** A lane's first round involves 25 members and not tier 2, and it tripled. The p99 of round trips between replicas was
+  over 2 s. The mean protocol thread spent 0.24 s of each second in polls at 35,000, 80,000 and 120,000/s alike. The simulator's cost model, at 1.5 usable cores of the first cluster's speed, gives about 58,000/s.
+- **An overload of that size still replaces correct leaders,** which costs further throughput.
+- **Not shown:** whether CPU or the tunnel was the limit, the load of tier 2's leader, and why those leaders were replaced. The replicas' logs and metrics exceeded the size of a fetch and were lost, and with them
+  the causes of the timeout votes. Nor is it shown that the default round trip would have held.
+
+One cost grows with the lanes on every replica. A voter took 26 ms to verify a block's 40 lane certificates, on its protocol thread, and the leader 35 to 56 ms to build a block.
+Fewer and larger committees would reduce that, and were not tried.
