@@ -281,8 +281,11 @@ public final class Transport implements Network {
 
   private @Nullable Address findDialAddress(int peer) {
     Configuration current = configuration;
+    // Frames that were queued before a site switch may be addressed to this process's new id.
     boolean mayDial =
-        current.hasNode(peer) && (!NodeIds.isObserver(peer) || askedPeers.contains(peer));
+        current.hasNode(peer)
+            && peer != current.getNodeId(self)
+            && (!NodeIds.isObserver(peer) || askedPeers.contains(peer));
     return mayDial ? current.getMember(peer).peerAddress() : null;
   }
 

@@ -41,6 +41,19 @@ class DeliveryTest extends TransportFixture {
     assertThat(first.transport.getCounters().getCounts(Direction.RECEIVED)).isEqualTo(expected);
   }
 
+  /** Bug 900: after a site switch, a link with queued frames can have the process's own id. */
+  @Test
+  void neverDialsItsOwnAddress() throws Exception {
+    TestNode first = startNode(0);
+    TestNode second = startNode(1);
+
+    first.transport.openLink(0, TrafficClass.CONTROL);
+    first.transport.send(1, createControlMessage(1));
+
+    assertThat(second.takeMessage()).isEqualTo(new Received(0, createControlMessage(1)));
+    assertThat(first.dialedChannels).hasSize(1);
+  }
+
   @Test
   void multicastsLargeAndSmallMessagesInOrder() throws Exception {
     TestNode sender = startNode(0);
