@@ -78,7 +78,7 @@ final class ReadCommand implements Callable<Integer> {
           + account
           + " has "
           + balance
-          + (currency == null ? "" : " " + currency)
+          + (currency == null ? "" : " minor units of " + currency)
           + (reserved == 0 ? "" : ", of which " + reserved + " are reserved,")
           + " at log size "
           + logSize;

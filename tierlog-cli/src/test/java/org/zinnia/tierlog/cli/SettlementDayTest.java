@@ -108,7 +108,7 @@ class SettlementDayTest {
     cluster.stopReplica(2);
     cluster.startReplica(2);
     assertThat(runAs(2, "read --balance 2:0").out())
-        .contains("1007 EUR, of which 900 are reserved");
+        .contains("1007 minor units of EUR, of which 900 are reserved");
     submitAndCheck(1, "--fund 3:5 --amount 990 --currency USD", Outcome.SETTLED);
     JsonNode posted = submitAndCheck(3, "--post " + id + EXCHANGE, Outcome.SETTLED);
     submitAndCheck(2, "--void " + id, Outcome.UNKNOWN_RESERVATION);
