@@ -33,7 +33,7 @@ Replay, the scrub, repairs and all reads worked on archived segments without a c
 
 ## Measured
 
-The figures are in [docs/reference/archive.md](../docs/reference/archive.md#performance) and [docs/reference/audit.md](../docs/reference/audit.md#performance).
+The figures are at the end of this entry.
 The first audit of the long run failed, correctly: the data directory had been copied with hard links, so its
 `synced` file had moved on to a segment that the copy lacked.
 
@@ -46,3 +46,26 @@ were copied was 304-359 ms with one and 269-323 ms without, and no commit gap ex
 
 The long run also showed what runs of 20 s hide: about 10 MB were promoted in each young collection, and a
 full collection stopped the replica for 414 ms after five minutes.
+
+## Figures of the first version
+
+One replica on 2 cores of a busy 32-core AMD EPYC virtual machine, at 120,000 instructions/s of 400 B
+(49 MB/s) for 600 s after a warm-up of 30 s, with `local_segments = 4` and the archive on the same virtual
+disk. One run:
+
+```
+tierlog bench ingest --cores 2 --rate 120000 --bundle-instructions 20 --warm-up-s 30 --duration-s 600 --archive-dir DIR
+```
+
+| Figure | Value |
+|---|---|
+| Rate held | 120,000/s |
+| Archived | 28 GiB |
+| Data directory, from 2 minutes on | 3.1 to 4.1 GiB |
+| Live heap after 5 and after 10 minutes | 188 MiB and 188 MiB |
+| Resident memory | Rose to 4.3 GiB in 5 minutes, as garbage filled the 4 GiB heap, and then stayed there |
+| CPU time of the archive thread | 0.16 core |
+
+The audit of that log, 72.5 million instructions in 29.7 GB, passed
+in 213 s with 407 s of user CPU time: 340,000 instructions/s, on a 32-core virtual machine that was
+busy with other work.
