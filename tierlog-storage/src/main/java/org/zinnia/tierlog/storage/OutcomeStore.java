@@ -41,6 +41,9 @@ final class OutcomeStore implements OutcomeTransfer {
 
   private volatile long executedHeight;
 
+  /** The leaves below the last applied horizon, which {@code index} may not have reached yet. */
+  private volatile long prunedLeafCount;
+
   /**
    * Opens all outcomes on the disk, and checks every leaf if {@code isVerificationDue}.
    *
@@ -152,6 +155,7 @@ final class OutcomeStore implements OutcomeTransfer {
   }
 
   void applyHorizon(StoredHorizon horizon) {
+    prunedLeafCount = horizon.createSpanBase().entry().leafCount();
     outcomesByBaseHeight.values().removeIf(outcomes -> !outcomes.applyHorizon(horizon));
   }
 
@@ -254,6 +258,8 @@ final class OutcomeStore implements OutcomeTransfer {
       missing.addRange(new Span(prunedCount, leafCount));
     }
     streamHeldLeaves().forEach(missing::removeRange);
+    // This is read last, because the horizon may move during this call.
+    missing.removeRange(new Span(0, prunedLeafCount));
     return missing;
   }
 

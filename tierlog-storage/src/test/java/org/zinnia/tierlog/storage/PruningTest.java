@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,24 @@ class PruningTest {
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("was pruned up to block " + horizon.getHeight());
     assertThat(cursor.getNewDamage()).isEmpty();
+  }
+
+  /** Bug 901: the outcomes move to a new horizon before the index does. */
+  @Test
+  void reportsNoMissingOutcomesWhileTheHorizonMoves() {
+    PrunedStore prunedTwin = new PrunedStore(new SplittableRandom(1));
+    pruneOnce(prunedTwin);
+    replica.commitBlocks(200);
+    replica.addBase();
+    replica.commitBlocks(150);
+    replica.store.close();
+    replica.reopenStore();
+    OutcomeStore outcomes = (OutcomeStore) replica.store.getOutcomeTransfer();
+
+    outcomes.applyHorizon(Objects.requireNonNull(StoredHorizon.read(prunedTwin.local)));
+
+    assertThat(outcomes.countBlocksWithoutOutcomes()).isZero();
+    assertThat(outcomes.listMissingOutcomes()).isEmpty();
   }
 
   @Test
