@@ -61,3 +61,11 @@ Bounding the disk needs certificates that skip epochs, which would change the re
 Batches are already fetched by hash. Fetching blocks that way too would remove the alias heights of the sweep. But a block whose certificate and successor are lost on every
 replica has no surviving hash: only its leaf in the log's tree still proves its runs, and an alias height names that leaf. For the same blocks, one replica's copy must reach
 the others before its disk is replaced, which an offline tool does not ensure. Both changes were rejected on paper.
+
+## The hour on a later build
+
+`soak/run` on `cdcb553b` was flat in every figure, restart time included (7.9 s, then 7.8 s), but failed: in one round of 30, 879 instructions missed the deadline of P4.
+The first took 5.7 s, from 28 s after a power cut of one replica. Tier 2 kept its leader, but the lane changed leaders twice in the 9 s before, and a horizon move that takes 50 ms took 0.7 s
+on the new one. The four cores and the disk were shared, which suggests a stalled host. That build did not log the causes of timeout votes, so this is a guess.
+
+Reading the logs for that found [bug 901](bugs/bug-901-pruning-reports-lost-history.md), which the test itself cannot see.
