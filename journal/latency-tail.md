@@ -56,7 +56,7 @@ too many leaders. That was not traced, and it suggests that both tests pass by a
 | Execution | 0.01 | 0.03 |
 
 The rise is the price of more blocks. A certificate takes 1.4 ms on this guest, and a replica checks about 180 a second: two for each of 40 batches and three for each of 32 blocks.
-On 120 machines at 120,000/s the median replica used 1.26 cores against 1.04, half a minute after the load began. On one of them the compilers still took a quarter of a core.
+On 120 machines at 120,000/s the median replica used 1.26 cores against 1.04, half a minute after the load began. We blamed the compilers for a quarter of a core, [wrongly](replica-cpu.md).
 
 A profile of `bench ingest --cores 3 --rate 120000 --bundle-instructions 28` splits its 0.82 core into Ed25519 21%, BLS 20%, execution 14%, sockets and TLS 9%, hashing 7% and syncs 7%.
 The rest of the protocol thread has no item above 2%.
