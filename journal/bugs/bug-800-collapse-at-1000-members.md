@@ -139,10 +139,10 @@ Commits `67f7c0dd` and `1a608c6d`:
 
 | Change | Test |
 |---|---|
-| A probe announces one lane, and waits for the view's first certificate | Only simulated, as "fix 1" above. The next row's test bounds probes, but has too few to fail |
+| A probe announces one lane, and waits for the view's first certificate | `HubTest.aProbeAnnouncesOneLane`, for the first half |
 | A replica sends two reminders in a period: for the lane that its id selects, and for one other. One alone would have made a second late lane wait past the deadline | `HubTest.theLeadersMessagesInAStallDoNotGrowWithTheLaneCount` |
 | Repeated proposals back off | The same |
-| A replica sends one status before a view's first proposal | None |
+| A replica sends one status before a view's first proposal | `HubTest.aMemberSendsOneStatusBeforeTheFirstProposalOfAView` |
 | A member returns to its hub after four timeouts, and four times later after each further bypass | `HubTableTest.aMemberReturnsToItsHubAndLaterAfterEachFurtherBypass` |
 | A leader with hubs fetches after one repair delay | `LaneRepairTest.anUrgentRepairIgnoresALengthenedDelay` |
 | The order deadline covers two fan-outs: 2,735 ms instead of 1,394 at 992 members, and 38 ms more at 300. A censoring leader gains as much | `TimingTest` |

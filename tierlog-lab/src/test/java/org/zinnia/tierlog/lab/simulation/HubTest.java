@@ -8,8 +8,11 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -210,13 +213,8 @@ class HubTest {
   /** Bug 800: the remedies for a late batch acted for each lane and each member. */
   @Test
   void theLeadersMessagesInAStallDoNotGrowWithTheLaneCount() {
-    Cluster cluster = startCluster(ClusterSpec.create(MEMBER_COUNT, 15, SPEC.network()));
-    cluster.getEpoch(0).getCommittees().stream()
-        .map(committee -> new StreamId(committee.getMembers().getFirst(), 1))
-        .forEach(stream -> cluster.addClient(stream, 50, 0));
-    cluster.getScheduler().runFor(1000);
+    Cluster cluster = startManyLanes(message -> message);
     List<Integer> reminderSenders = new ArrayList<>();
-    List<Integer> certificateReceivers = new ArrayList<>();
     List<Long> repeatedHeights = new ArrayList<>();
     List<Machine> paused =
         cluster.getMachines().stream()
@@ -229,9 +227,7 @@ class HubTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.LaneCommit && machine.getMember() == leader) {
-              certificateReceivers.addAll(members);
-            } else if (message instanceof PeerMessage.LaneCommit
+            if (message instanceof PeerMessage.LaneCommit
                 && List.copyOf(members).equals(List.of(leader))) {
               reminderSenders.add(machine.getMember());
             } else if (message instanceof PeerMessage.Agreement(EngineMessage.Propose propose)
@@ -244,10 +240,97 @@ class HubTest {
     cluster.getScheduler().runFor(2L * cluster.getEpoch(0).getTiming().orderReminderMs());
 
     assertThat(reminderSenders.size()).isBetween(1, 4 * MEMBER_COUNT);
-    assertThat(certificateReceivers.size()).isLessThan(4 * MEMBER_COUNT);
     assertThat(Collections.frequency(repeatedHeights, repeatedHeights.getFirst())).isLessThan(4);
     paused.forEach(machine -> machine.setPaused(false));
     new ProgressResumes(cluster).waitUntilSaved();
+  }
+
+  /** Bug 800: without statuses all lanes appear blocked, and each was announced to everyone. */
+  @Test
+  void aProbeAnnouncesOneLane() {
+    AtomicBoolean areStatusesLost = new AtomicBoolean();
+    Cluster cluster =
+        startManyLanes(
+            message ->
+                switch (message) {
+                  case PeerMessage.Status _ when areStatusesLost.get() -> null;
+                  case GroupReport report when areStatusesLost.get() ->
+                      new GroupReport(report.engine(), report.votes(), Map.of());
+                  default -> message;
+                });
+    List<PeerMessage> announcements = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.LaneCommit
+                && machine.getMember() == leader
+                && members.size() > MEMBER_COUNT / 3) {
+              announcements.add(message);
+            }
+          }
+        });
+
+    areStatusesLost.set(true);
+    cluster.getScheduler().runFor(4L * cluster.getEpoch(0).getTiming().hubTimeoutMs());
+
+    assertThat(announcements).hasSizeBetween(1, 2);
+  }
+
+  /** Bug 800: these statuses bypass the hubs, and delayed a new leader's first block. */
+  @Test
+  void aMemberSendsOneStatusBeforeTheFirstProposalOfAView() {
+    AtomicBoolean areAnswersLost = new AtomicBoolean();
+    Cluster cluster =
+        startManyLanes(
+            message ->
+                areAnswersLost.get()
+                        && message instanceof PeerMessage.Agreement(EngineMessage.ViewAnswer answer)
+                        && answer.getEngine().isTopLayer()
+                    ? null
+                    : message);
+    Machine follower = cluster.getSite((leader + 1) % MEMBER_COUNT);
+    areAnswersLost.set(true);
+    cluster.getSite(leader).setPaused(true);
+    cluster.getScheduler().runUntil(() -> follower.getStatus().topLayerLeader() != leader, 2000);
+    List<Integer> receivers = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.Status && machine.equals(follower)) {
+              receivers.addAll(members);
+            }
+          }
+        });
+
+    cluster.getScheduler().runFor(600);
+
+    assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(leader);
+    assertThat(receivers).doesNotHaveDuplicates();
+  }
+
+  /** Starts 15 busy lanes. A message is dropped if {@code rewriter} returns null for it. */
+  private Cluster startManyLanes(UnaryOperator<PeerMessage> rewriter) {
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            return (members, message) ->
+                Optional.ofNullable(rewriter.apply(message))
+                    .ifPresent(sent -> network.multicast(members, sent));
+          }
+        };
+    Cluster cluster =
+        startCluster(
+            Fixtures.addHooks(ClusterSpec.create(MEMBER_COUNT, 15, SPEC.network()), hooks));
+    cluster.getEpoch(0).getCommittees().stream()
+        .map(committee -> new StreamId(committee.getMembers().getFirst(), 1))
+        .forEach(stream -> cluster.addClient(stream, 50, 0));
+    cluster.getScheduler().runFor(1000);
+    return cluster;
   }
 
   private static GroupBroadcast nameAllMembers(GroupBroadcast broadcast) {
