@@ -16,6 +16,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [A gateway forgets a key only if it refuses its retries](permanent-keys.md)
 - [Revoking bundles by term and generation](bundle-revocation.md)
 - [Old disks, and too many lost ones](recovery.md)
+- [Copying a stalled log only after a plan](copying-after-a-plan.md)
 - [The store: one log, buffered writes, derived indexes](storage.md)
 - [The application interface](application-interface.md)
 - [Observers and standby sites](observers.md)

@@ -2,9 +2,10 @@
 
 **Mostly fixed in 0.4.0:** a plan [names the certificates that it gives up](bug-333-plan-ignores-offline-replica.md). "Still open" below describes 0.3.0.
 
-**What remains** halts the log, and loses nothing. A liar supplies the committed blocks, but not the child whose certificate commits the last. The replicas then hold no certified block at or above their log's end,
-so no plan can be drafted until the liar is cut off and the backups are restored again. `DiscardedLogTest.aLiarThatWithholdsOnlyUncommittedBlocksDoesNotBlockAPlan` is expected to fail.
-By reading, a discarded boundary has the same effect, and one more block after each draft voids that draft. A fix needs a term that can start from a committed block, and replicas that stop copying from an ignored member before the draft.
+**Replicas now [copy nothing before a plan](../copying-after-a-plan.md),** so a liar that the plan ignores can no longer feed them blocks or boundaries.
+
+**What remains** halts the log, and loses nothing. A liar that a plan names as its source supplies only a snapshot. The replicas that install it must be restored or emptied before the next plan.
+`DiscardedLogTest.aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot` is expected to fail.
 
 **Found by** an independent model tester, on `fff5327`.
 

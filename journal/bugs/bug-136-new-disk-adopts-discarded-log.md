@@ -1,6 +1,6 @@
 # Bug 136: a new disk adopted a discarded log
 
-**Fixed in 0.4.0** for trusted replicas too, [by a lease](bug-333-plan-ignores-offline-replica.md#leases).
+**Fixed in 0.4.0,** [by a lease](bug-333-plan-ignores-offline-replica.md#leases) that [emptied disks cannot grant](../copying-after-a-plan.md). That entry refutes the first item of "What cannot be fixed" below.
 
 **Found by** an independent model tester, who tried to break the fix of bug 134. After a recovery plan, one of four members started on an empty disk. Two others paused for 2 to 3 s during its catch-up, and the fourth started on the discarded log. In 6 attempts, the new replica installed the discarded snapshot twice, and crashed four times. The paused replicas kept their log, and no wrong answer was shown.
 

@@ -55,12 +55,12 @@ final class EpochOptions {
   }
 
   /**
-   * Returns the epoch for a recovery plan: the latest of more than f replicas, other than {@code
+   * Returns the epoch for a recovery plan: the latest of any replica, other than {@code
    * ignoredMembers}.
    */
   Epoch fetchLatestEpoch(EpochChain epochs, Set<Integer> ignoredMembers) throws IOException {
     bootstrapEpochs(epochs);
-    if (!BoundaryFetcher.fetchLatest(epochs, ignoredMembers)) {
+    if (!BoundaryFetcher.fetchFromAll(epochs, ignoredMembers)) {
       throw new IOException(TOO_FEW_ANSWERS);
     }
     return epochs.getLatestEpoch();

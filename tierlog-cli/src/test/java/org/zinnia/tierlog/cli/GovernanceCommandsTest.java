@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,9 +11,11 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -184,7 +187,10 @@ class GovernanceCommandsTest {
         .hasCauseInstanceOf(DiscardedLogException.class);
   }
 
-  /** Restarts each replica on its other data directory, which is empty at first. */
+  /**
+   * Restarts each replica on its other data directory, which is empty at first. Each keeps its
+   * mark, and so stays trusted.
+   */
   private void swapDataDirectories(List<Integer> members) throws IOException {
     members.forEach(cluster::stopReplica);
     for (int member : members) {
@@ -192,8 +198,27 @@ class GovernanceCommandsTest {
       Path moved = Files.move(cluster.getDataDirectory(member), directory.resolve("moved-data"));
       Files.move(other, cluster.getDataDirectory(member));
       Files.move(moved, other);
+      swapMarks(member);
       cluster.startReplica(member);
     }
+  }
+
+  private void swapMarks(int member) throws IOException {
+    Path current = Objects.requireNonNull(cluster.getKeyDirectory(member).getParent());
+    Path other = Files.createDirectories(directory.resolve("other-mark-" + member));
+    List<Path> returning = FileTrees.listEntries(other);
+    Path staged = Files.createTempDirectory(directory, "staged-mark");
+    for (Path file : FileTrees.listEntries(current)) {
+      if (file.getFileName().toString().startsWith("mark-" + member + "-")) {
+        assumeFalse(
+            file.toString().contains(".anchor-"), "without creation times, a moved mark is a copy");
+        Files.move(file, staged.resolve(file.getFileName()));
+      }
+    }
+    for (Path file : returning) {
+      Files.move(file, current.resolve(file.getFileName()));
+    }
+    Files.move(staged, other, StandardCopyOption.REPLACE_EXISTING);
   }
 
   private void waitForHeight(int member, long height) throws Exception {

@@ -52,6 +52,12 @@ public final class BoundaryFetcher {
   private static final int DRAWN_PEER_COUNT = 3;
   private static final int MAX_CONCURRENT_CALLS = 128;
 
+  private enum Goal {
+    ONE_CORRECT_MEMBER,
+    QUORUM,
+    ALL_MEMBERS
+  }
+
   private BoundaryFetcher() {}
 
   /**
@@ -74,12 +80,15 @@ public final class BoundaryFetcher {
    * them is correct.
    */
   public static boolean fetchLatest(EpochChain epochs) {
-    return fetchLatest(epochs, Set.of());
+    return fetchFromMembers(epochs, Set.of(), Goal.ONE_CORRECT_MEMBER);
   }
 
-  /** Like {@link #fetchLatest(EpochChain)}, as if {@code ignoredMembers} did not answer. */
-  public static boolean fetchLatest(EpochChain epochs, Set<Integer> ignoredMembers) {
-    return fetchFromMembers(epochs, ignoredMembers, /* needsQuorum= */ false);
+  /**
+   * Like {@link #fetchLatest}, but asks all except {@code ignoredMembers}. After a loss of disks,
+   * only one may have the last boundary.
+   */
+  public static boolean fetchFromAll(EpochChain epochs, Set<Integer> ignoredMembers) {
+    return fetchFromMembers(epochs, ignoredMembers, Goal.ALL_MEMBERS);
   }
 
   /**
@@ -88,11 +97,12 @@ public final class BoundaryFetcher {
    * only with its member's current TLS certificate.
    */
   public static boolean fetchFromQuorum(EpochChain epochs) {
-    return fetchFromMembers(epochs, Set.of(), /* needsQuorum= */ true);
+    return fetchFromMembers(epochs, Set.of(), Goal.QUORUM);
   }
 
   private static boolean fetchFromMembers(
-      EpochChain epochs, Set<Integer> ignoredMembers, boolean needsQuorum) {
+      EpochChain epochs, Set<Integer> ignoredMembers, Goal goal) {
+    boolean needsQuorum = goal == Goal.QUORUM;
     Set<Address> asked = new HashSet<>();
     Map<Address, Bytes> certificatesByAddress = new ConcurrentHashMap<>();
     Set<Address> answered = ConcurrentHashMap.newKeySet();
@@ -110,7 +120,8 @@ public final class BoundaryFetcher {
       }
       long answerCount = addresses.stream().filter(answered::contains).count();
       int memberCount = configuration.listVoters().size();
-      long missingCount = Quorums.getQuorum(memberCount) - answerCount;
+      long missingCount =
+          (goal == Goal.ALL_MEMBERS ? memberCount : Quorums.getQuorum(memberCount)) - answerCount;
       addresses.removeAll(asked);
       if (addresses.isEmpty()) {
         // A standby's answer does not count, but may show that it has become the voting site.

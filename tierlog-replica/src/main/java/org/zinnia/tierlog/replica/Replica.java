@@ -176,9 +176,11 @@ public final class Replica {
     this.nonceRequester = new NonceRequester(clock, outbox);
 
     epochs.addVerifiedBoundaries(store.getBoundaries());
-    this.terms = new TermGuard(tierServices, epochs, store, listener);
+
     this.governance = new GovernanceAdmission(clock, outbox);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, diskTrust::drawNonce);
+    this.terms =
+        new TermGuard(tierServices, epochs, store, listener, promotionRequester::isOwnPromotion);
     this.startRegistry =
         new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
 
@@ -634,7 +636,9 @@ public final class Replica {
   private void onSyncMessage(int sender, SyncMessage message) {
     CertifiedSnapshot snapshot =
         terms.getFilter().isDiscarded(message) ? null : sync.onMessage(sender, message, runtime);
-    if (snapshot != null && !terms.isGivenUp(snapshot, runtime.getTopLayer())) {
+    if (snapshot != null && terms.isGivenUp(snapshot, runtime)) {
+      sync.getSnapshotFetcher().replaceSource();
+    } else if (snapshot != null) {
       installSnapshot(snapshot);
     }
   }
@@ -662,6 +666,7 @@ public final class Replica {
 
   private void commitBlocks() {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
+      runtime.getTopLayer().setPlanBaseRequired(terms.getLease().needsPlanBase());
       CommittedBlock block =
           terms.getLease().mayCommitNextBlock(runtime.getTopLayer()) ? commitNextBlock() : null;
       if (block == null) {
@@ -769,6 +774,7 @@ public final class Replica {
         terms.getExchange().onNotice(sender, notice);
         terms.getLease().onNotice(sender, notice);
       }
+      case PeerMessage.PlanNotice notice -> terms.getLease().onPlanNotice(sender, notice);
       case PeerMessage.TermQuery query -> terms.getExchange().sendBoundaries(sender, query.epoch());
     }
   }

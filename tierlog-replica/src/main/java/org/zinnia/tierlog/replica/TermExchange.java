@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -36,6 +37,7 @@ final class TermExchange {
   private final MisbehaviorRecord misbehavior;
   private final EpochChain epochs;
   private final DiscardedLogFilter filter;
+  private final TermWitness witness;
   private final Map<Integer, Long> nextNoticeMs = new HashMap<>();
   private final Map<Integer, TokenBucket> budgets = new HashMap<>();
 
@@ -64,7 +66,9 @@ final class TermExchange {
       Outbox outbox,
       EpochChain epochs,
       MisbehaviorRecord misbehavior,
-      DiscardedLogFilter filter) {
+      DiscardedLogFilter filter,
+      TermWitness witness) {
+    this.witness = witness;
     this.clock = clock;
     this.outbox = outbox;
     this.misbehavior = misbehavior;
@@ -84,13 +88,17 @@ final class TermExchange {
     if (message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery query)
         && query.engine().isTopLayer()) {
       sendBoundaries(sender, getCommonEpoch(query.engine().epoch()));
-    } else if (clock.getNowMs() >= nextNoticeMs.getOrDefault(sender, Long.MIN_VALUE)) {
+    } else if (witness.canConfirmTerm()
+        && clock.getNowMs() >= nextNoticeMs.getOrDefault(sender, Long.MIN_VALUE)) {
       nextNoticeMs.put(sender, clock.getNowMs() + getTimeoutMs());
       outbox.send(sender, createNotice(List.of()));
     }
   }
 
-  /** Sends the first boundaries that lead from {@code firstEpoch} to the latest term. */
+  /**
+   * Sends the first boundaries that lead from {@code firstEpoch} to the latest term. A notice
+   * without any counts toward the peer's {@link TermLease}, so only a witness sends one.
+   */
   void sendBoundaries(int member, long firstEpoch) {
     updateIndex();
     List<OrderCertificate> known = epochs.getBoundaries(lastResumedEpoch + 1);
@@ -103,7 +111,12 @@ final class TermExchange {
       budget.chargeCost(
           boundaries.getLast().toBytes().getLength(), PEER_BYTES_PER_SECOND, clock.getNowMs());
     }
-    outbox.send(member, createNotice(boundaries));
+    RecoveryPlan plan = witness.findPendingPlan(outbox.getSelf());
+    if (!boundaries.isEmpty() || witness.canConfirmTerm()) {
+      outbox.send(member, createNotice(boundaries));
+    } else if (plan != null) {
+      outbox.send(member, new PeerMessage.PlanNotice(plan.term()));
+    }
   }
 
   private TermNotice createNotice(List<OrderCertificate> boundaries) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
@@ -17,7 +18,9 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.sync.IntactPrefixReader;
 
 /** Keeps a replica on the log of the latest term, and gives recovery plans to its engine. */
 final class TermGuard {
@@ -27,7 +30,7 @@ final class TermGuard {
   private final OwnLogCheck ownLogCheck;
   private final TermExchange exchange;
   private final TermLease lease;
-  private @Nullable RecoveryPlan recoveryPlan;
+  private final TermWitness witness;
 
   /** The latest term that the log has been compared with. */
   private long checkedTerm;
@@ -36,15 +39,20 @@ final class TermGuard {
   private @Nullable CommittedBlock lastBlock;
 
   TermGuard(
-      TierServices services, EpochChain epochs, ReplicaStore store, ReplicaListener listener) {
+      TierServices services,
+      EpochChain epochs,
+      ReplicaStore store,
+      ReplicaListener listener,
+      Predicate<Checkpoint> isOwnPromotion) {
     StepClock clock = services.clock();
     this.epochs = epochs;
     this.store = store;
     this.filter = new DiscardedLogFilter(epochs, store);
     this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, filter);
+    this.witness = new TermWitness(epochs, store, services.diskTrust(), isOwnPromotion);
     this.exchange =
-        new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter);
-    this.lease = new TermLease(epochs, clock, services.outbox());
+        new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter, witness);
+    this.lease = new TermLease(epochs, clock, services.outbox(), witness);
   }
 
   DiscardedLogFilter getFilter() {
@@ -105,11 +113,7 @@ final class TermGuard {
 
   /** Keeps a verified plan unless it has one of a later term, and returns whether it does. */
   boolean acceptPlan(RecoveryPlan plan) {
-    if (recoveryPlan != null && recoveryPlan.term() > plan.term()) {
-      return false;
-    }
-    recoveryPlan = plan;
-    return true;
+    return witness.acceptPlan(plan);
   }
 
   /**
@@ -117,22 +121,32 @@ final class TermGuard {
    * previous term may have replaced.
    */
   void applyPlan(EpochRuntime runtime) {
-    RecoveryPlan plan = recoveryPlan;
+    RecoveryPlan plan = witness.getPlan();
     if (plan != null
         && plan.engine().epoch() <= runtime.getEpoch().getNumber()
-        && plan.term() > runtime.getEpoch().getTerm().number()) {
-      runtime.getTopLayer().onRecoveryPlan(plan);
+        && plan.term() > runtime.getEpoch().getTerm().number()
+        && runtime.getTopLayer().onRecoveryPlan(plan)
+        && plan.engine().epoch() == runtime.getEpoch().getNumber()) {
+      epochs.discardBoundaries(plan.engine().epoch(), plan::givesUpBoundary);
     }
   }
 
-  /** Returns whether the recovery plan that tier 2 follows gives up the snapshot's block. */
-  boolean isGivenUp(CertifiedSnapshot snapshot, TopLayer topLayer) {
-    return recoveryPlan != null
-        && snapshot.block().getHeight() <= recoveryPlan.consent().maxDiscardedHeight()
-        && Stream.concat(
+  /**
+   * Returns whether the recovery plan that tier 2 follows, or will follow in a later epoch, gives
+   * up the snapshot's block.
+   */
+  boolean isGivenUp(CertifiedSnapshot snapshot, EpochRuntime runtime) {
+    RecoveryPlan plan = witness.getPlan();
+    Proposal block = snapshot.block();
+    if (plan == null || block.getHeight() > plan.consent().maxDiscardedHeight()) {
+      return false;
+    }
+    return runtime.getEpoch().getNumber() < plan.engine().epoch()
+        ? block.getHeight() > plan.getHeight() && block.getView().getTerm() < plan.term()
+        : Stream.concat(
                 snapshot.boundaries().stream().map(OrderCertificate::certificate),
-                Stream.of(snapshot.block().getJustify()))
-            .anyMatch(topLayer.getEngine()::isGivenUp);
+                Stream.of(block.getJustify()))
+            .anyMatch(runtime.getTopLayer().getEngine()::isGivenUp);
   }
 
   /** Corrects the engine's {@code report} while damage has cut blocks off the end of the log. */
@@ -149,7 +163,7 @@ final class TermGuard {
         report.isDiskTrusted()
             && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
         stored.map(EngineState::lock).orElse(report.highest()),
-        null,
+        IntactPrefixReader.findPlanBase(store, epochs.getEpoch(epoch)),
         store.getCommittedHeight() + store.getSalvage().getTipLag());
   }
 }

@@ -3,6 +3,8 @@ package org.zinnia.tierlog.replica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -11,6 +13,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
@@ -19,7 +22,11 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
  * Decides whether a replica may copy blocks, or a snapshot, into its log. A replica that has just
  * started, or has not committed for a lease, may have missed a recovery plan, and the certificates
  * of the discarded log still verify. It therefore waits for the commit of its nonce, or for a
- * quorum that knows of no later term, which overlaps the quorum of every plan.
+ * quorum of {@linkplain TermWitness witnesses} that know of no later term, which overlaps the
+ * quorum of every plan.
+ *
+ * <p>After the loss of too many disks there is no such quorum, and nothing is copied until the
+ * members have signed a plan. The processes that it names then count as witnesses for each other.
  *
  * <p>Only a replica that lacks committed blocks, and cannot follow new ones, asks a quorum. Neither
  * the start of a cluster nor the end of an outage is thus all-to-all.
@@ -39,6 +46,8 @@ final class TermLease {
   private final StepClock clock;
   private final Outbox outbox;
   private final Map<Integer, Announcement> announcementsByPeer = new HashMap<>();
+  private final Map<Integer, Announcement> planNoticesByPeer = new HashMap<>();
+  private final TermWitness witness;
   private final Deadline nextQuery;
 
   /** In Unix time too, since the monotonic clock stops with a suspended host. */
@@ -53,9 +62,12 @@ final class TermLease {
   private long waitingSinceMs = Long.MAX_VALUE;
   private boolean hasSeenLaterEpoch;
 
-  TermLease(EpochChain epochs, StepClock clock, Outbox outbox) {
+  /** Whether the lease rests on a recovery plan whose term has not begun. */
+  private boolean isUnderPlan;
 
+  TermLease(EpochChain epochs, StepClock clock, Outbox outbox, TermWitness witness) {
     this.epochs = epochs;
+    this.witness = witness;
     this.clock = clock;
     this.outbox = outbox;
     this.nextQuery = new Deadline(clock);
@@ -67,7 +79,14 @@ final class TermLease {
   }
 
   void onNotice(int sender, PeerMessage.TermNotice notice) {
-    announcementsByPeer.put(sender, new Announcement(notice.term(), clock.getNowMs()));
+    // Any replica sends boundaries, but only a witness sends a notice without them.
+    if (notice.boundaries().isEmpty()) {
+      announcementsByPeer.put(sender, new Announcement(notice.term(), clock.getNowMs()));
+    }
+  }
+
+  void onPlanNotice(int sender, PeerMessage.PlanNotice notice) {
+    planNoticesByPeer.put(sender, new Announcement(notice.term(), clock.getNowMs()));
   }
 
   /** Reports a peer in a later epoch, from which only a snapshot may be available. */
@@ -85,6 +104,11 @@ final class TermLease {
     return clock.getNowMs() < expiryMs && clock.getWallClockMs() < expiryWallClockMs;
   }
 
+  /** Returns whether the log may be stalled, so that a plan may have to start from its end. */
+  boolean needsPlanBase() {
+    return !isValid() || isUnderPlan;
+  }
+
   boolean mayCommitNextBlock(TopLayer topLayer) {
     return isValid() || topLayer.getCheckpoint().height() < ownHeight;
   }
@@ -96,6 +120,10 @@ final class TermLease {
     if (isValid()) {
       ownHeight = topLayer.getStoredHeight();
       hasSeenLaterEpoch = false;
+      isUnderPlan =
+          isUnderPlan
+              && witness.findPendingPlan(outbox.getSelf()) != null
+              && !hasFreshBlock(topLayer);
     } else if (hasSeenLaterEpoch || knownHeight > ownHeight) {
       waitingSinceMs = Math.min(waitingSinceMs, clock.getNowMs());
       if (knownHeight > previousHeight
@@ -103,13 +131,18 @@ final class TermLease {
           && topLayer.getCommitLag() <= MAX_WAITING_LAG_BLOCKS) {
         nextQuery.restart(getQueryIntervalMs());
       }
-      if (topLayer.getLatestCommittedBlocks().stream()
-              .anyMatch(block -> isFresh(block, topLayer.getEngine()))
-          || pollQuorum()) {
+      boolean isConfirmed = hasFreshBlock(topLayer) || listMissingMembers(null).isEmpty();
+      if (isConfirmed || pollQuorum()) {
+        isUnderPlan = !isConfirmed;
         renewLease();
         clock.requestPoll();
       }
     }
+  }
+
+  private boolean hasFreshBlock(TopLayer topLayer) {
+    return topLayer.getLatestCommittedBlocks().stream()
+        .anyMatch(block -> isFresh(block, topLayer.getEngine()));
   }
 
   /**
@@ -127,26 +160,45 @@ final class TermLease {
     return epochs.getLatestEpoch().getParameters().blockTimeoutMs() / 2;
   }
 
-  /** Returns whether a quorum has recently announced no later term, and otherwise asks the rest. */
+  /**
+   * Returns whether the processes of a pending plan complete a quorum, and otherwise asks the rest.
+   */
   private boolean pollQuorum() {
-    ValidatorSet validators = epochs.getLatestEpoch().getValidators();
-    List<Integer> missingPeers =
-        validators.getMembers().stream()
-            .filter(member -> member != outbox.getSelf() && !hasConfirmed(member))
-            .toList();
-    if (validators.getSize() - missingPeers.size() >= validators.getQuorum()) {
+    List<Integer> missingMembers = listMissingMembers(witness.findPendingPlan(outbox.getSelf()));
+    if (missingMembers.isEmpty()) {
       return true;
     }
     if (nextQuery.restartIfExpired(getQueryIntervalMs())) {
-      outbox.multicast(missingPeers, new PeerMessage.TermQuery(Limits.MAX_COUNTER));
+      outbox.multicast(
+          missingMembers.stream().filter(member -> member != outbox.getSelf()).toList(),
+          new PeerMessage.TermQuery(Limits.MAX_COUNTER));
     }
     return false;
   }
 
-  private boolean hasConfirmed(int peer) {
-    Announcement announcement = announcementsByPeer.get(peer);
+  /**
+   * Lists the validators that have not confirmed the term or {@code plan}, or none if a quorum has.
+   */
+  private List<Integer> listMissingMembers(@Nullable RecoveryPlan plan) {
+    ValidatorSet validators = epochs.getLatestEpoch().getValidators();
+    List<Integer> missingMembers =
+        validators.getMembers().stream().filter(member -> !hasConfirmed(member, plan)).toList();
+    return validators.getSize() - missingMembers.size() >= validators.getQuorum()
+        ? List.of()
+        : missingMembers;
+  }
+
+  private boolean hasConfirmed(int member, @Nullable RecoveryPlan plan) {
+    if (member == outbox.getSelf()) {
+      return plan != null || witness.canConfirmTerm();
+    }
+    return isRecent(announcementsByPeer.get(member), term -> term <= epochs.getLatestTerm())
+        || (plan != null && isRecent(planNoticesByPeer.get(member), term -> term == plan.term()));
+  }
+
+  private boolean isRecent(@Nullable Announcement announcement, LongPredicate isExpectedTerm) {
     return announcement != null
-        && announcement.term() <= epochs.getLatestTerm()
+        && isExpectedTerm.test(announcement.term())
         && clock.getNowMs() - announcement.receivedAtMs() < DURATION_MS;
   }
 
@@ -154,6 +206,7 @@ final class TermLease {
     expiryMs = clock.getNowMs() + DURATION_MS;
     expiryWallClockMs = clock.getWallClockMs() + DURATION_MS;
     announcementsByPeer.clear();
+    planNoticesByPeer.clear();
     waitingSinceMs = Long.MAX_VALUE;
   }
 }

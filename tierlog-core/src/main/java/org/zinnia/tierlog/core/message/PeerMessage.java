@@ -550,6 +550,12 @@ public sealed interface PeerMessage extends Encodable {
     }
   }
 
+  /**
+   * Answers a {@link TermQuery} from an untrusted disk, whose process the recovery plan for {@code
+   * term} names. That term has not begun.
+   */
+  record PlanNotice(long term) implements DiskCheck {}
+
   /** Asks for a {@link TermNotice} whose boundaries start at {@code epoch}. */
   record TermQuery(long epoch) implements DiskCheck {
     public TermQuery {

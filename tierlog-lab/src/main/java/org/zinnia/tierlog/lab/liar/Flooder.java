@@ -31,6 +31,9 @@ final class Flooder extends Behavior {
   private static final int INTERVAL_MS = 20;
   private static final int MAX_ATTEMPTS = 128;
 
+  /** Few draws of a type with many constraints are well-formed, and each type must be sent. */
+  private static final int MAX_REDRAWS = 3;
+
   /** A large draw counts as several attempts, which bounds the liar's own CPU time. */
   private static final int BYTES_PER_ATTEMPT = 32 << 10;
 
@@ -124,6 +127,9 @@ final class Flooder extends Behavior {
     }
     Class<?> type = flow.pendingTypes().removeLast();
     Bytes encoding = generateEncoding(type, flow);
+    for (int count = 0; encoding == null && flow.minBytes() == 0 && count < MAX_REDRAWS; count++) {
+      encoding = generateEncoding(type, flow);
+    }
     if (encoding == null) {
       return MIN_MESSAGE_BYTES;
     }

@@ -90,9 +90,7 @@ final class SimulatedOperators {
     Epoch epoch =
         cluster.getEpoch(
             reporters.stream()
-                .mapToLong(
-                    machine ->
-                        machine.createRecoveryReport().highest().statement().engine().epoch())
+                .mapToLong(machine -> machine.getLog().getBoundaries().size())
                 .max()
                 .orElseThrow());
     Map<Integer, RecoveryReport> reports =
@@ -100,12 +98,7 @@ final class SimulatedOperators {
             .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport));
     List<Integer> absentMembers =
         epoch.getValidators().getMembers().stream()
-            .filter(
-                member -> {
-                  RecoveryReport report = reports.get(member);
-                  return report == null
-                      || report.highest().statement().engine().epoch() < epoch.getNumber();
-                })
+            .filter(member -> !reports.containsKey(member))
             .toList();
     RecoveryPlan plan =
         new RecoveryPlanner(epoch, reports)

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.replica.DiscardedEpochException;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.Replica;
@@ -177,10 +179,8 @@ class DiscardedLogTest {
     waitForInstructions(getHonestMachines().subList(1, 6));
   }
 
+  /** Bug 136. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 136: emptied disks count toward the quorum that announces no plan",
-      withExceptions = AssertionError.class)
   void newDisksThatFormAQuorumWithAHolderDoNotCopyItsLog() {
     assertThat(startNewDisksInQuorumWithHolder())
         .allMatch(machine -> machine.getLog().getCommittedHeight() == 0);
@@ -239,21 +239,142 @@ class DiscardedLogTest {
     assertInstructionsAreOrdered();
   }
 
+  /** Bug 102. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 102: no view can start from a committed block without its own certificate",
-      withExceptions = IllegalArgumentException.class)
   void aLiarThatWithholdsOnlyUncommittedBlocksDoesNotBlockAPlan() {
-    startClusterWithWithholdingLiar(
-        message ->
-            (message instanceof PeerMessage.BlockResponse response
-                    && response.certificate() == null)
-                || message instanceof PeerMessage.GroupBroadcast
-                || message instanceof PeerMessage.Agreement(EngineMessage.Propose _));
+    startClusterWithWithholdingLiar(DiscardedLogTest::isUncommittedBlock);
     restoreBackups(0).run();
     cluster.getScheduler().runFor(10_000);
 
     submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
+  }
+
+  /** Bug 102: the first plan has the replicas copy the liar's log, whose end never arrives. */
+  @ParameterizedTest(name = "boundaryCount={0}")
+  @ValueSource(ints = {0, 1})
+  void aSecondPlanKeepsWhatTheLyingSourceOfTheFirstHasSupplied(int boundaryCount) {
+    startClusterWithWithholdingLiar(DiscardedLogTest::isUncommittedBlock);
+    failPlanOfLyingSource(boundaryCount);
+    long copiedHeight = getHonestMachines().getFirst().getLog().getCommittedHeight();
+    assertThat(copiedHeight).isGreaterThan(DISCARDED_BLOCKS - 16);
+
+    RecoveryCertificate second = operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER);
+    submitPlan(second);
+
+    assertThat(second.statement().getHeight()).isGreaterThanOrEqualTo(copiedHeight);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 102: no view can start from the block of a snapshot",
+      withExceptions = IllegalArgumentException.class)
+  void aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot() {
+    startClusterWithWithholdingLiar(
+        message -> message instanceof PeerMessage.BlockResponse || isUncommittedBlock(message),
+        true);
+    failPlanOfLyingSource(0);
+
+    submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
+  }
+
+  private void failPlanOfLyingSource(int boundaryCount) {
+    restoreBackups(boundaryCount).run();
+    RecoveryCertificate first = operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER);
+    getHonestMachines().forEach(machine -> machine.submitRecoveryPlan(first));
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+    assertThat(getHonestMachines()).noneMatch(machine -> machine.getStatus().isActive());
+  }
+
+  private static boolean isUncommittedBlock(PeerMessage message) {
+    return (message instanceof PeerMessage.BlockResponse response && response.certificate() == null)
+        || message instanceof PeerMessage.GroupBroadcast
+        || message instanceof PeerMessage.Agreement(EngineMessage.Propose _);
+  }
+
+  /** Bug 102. */
+  @ParameterizedTest(name = "boundaryCount={0}, usesSnapshots={1}")
+  @CsvSource({"0, false", "0, true", "1, false", "2, true"})
+  void theBlocksOfAnIgnoredLiarAreNotCopiedAndOutdateNoDraft(
+      int boundaryCount, boolean usesSnapshots) {
+    startCluster(createLiarHooks(), usesSnapshots);
+    restoreBackups(boundaryCount).run();
+    cluster.getScheduler().runFor(3000);
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER);
+    assertThat(plan.statement().getHeight()).as("the backups end at about 20").isLessThan(32);
+    cluster.getScheduler().runFor(10_000);
+
+    submitPlan(plan);
+
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    assertInstructionsAreOrdered();
+  }
+
+  /** Bug 102: the server's shell fetches boundaries from any member while the log is stalled. */
+  @Test
+  void aPlanGivesUpABoundaryThatALiarHasSuppliedWithoutItsBlocks() {
+    List<OrderCertificate> offered = new ArrayList<>();
+    ServerHooks fetching =
+        new ServerHooks() {
+          @Override
+          public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+            try {
+              offered.forEach(replica.getEpochs()::addBoundary);
+            } catch (InvalidProofException _) {
+              // The shell ignores a boundary that the chain refuses.
+            }
+            return replica.poll();
+          }
+        };
+    cluster =
+        Fixtures.startCluster(
+            Fixtures.addHooks(ClusterSpec.create(7, 1, NetworkProfile.LOCAL), fetching),
+            _ -> List.of(),
+            3);
+    operators = new SimulatedOperators(cluster);
+    var _ = restoreBackups(2);
+    offered.addAll(getSurvivor().getLog().getBoundaries());
+    cluster.getScheduler().runFor(3000);
+    assertThatThrownBy(() -> operators.signPlan(getHonestMachines()))
+        .hasMessageContaining("--give-up-height");
+
+    submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
+
+    cluster.addClient(new StreamId(1, 1), 500, 0);
+    assertInstructionsAreOrdered();
+  }
+
+  /** The run equals that of bug 136 up to the plan, which gives up the absent members' data. */
+  @ParameterizedTest(name = "boundaryCount={0}, usesSnapshots={1}")
+  @CsvSource({"0, false", "0, true", "2, false", "2, true"})
+  void newDisksCopyTheLastReachableLogOnceAPlanNamesThem(int boundaryCount, boolean usesSnapshots) {
+    startCluster(ServerHooks.NONE, usesSnapshots);
+    IntStream.range(0, boundaryCount).forEach(_ -> operators.endEpoch());
+    long height = cluster.getCommittedHeight() + 3 * DISCARDED_BLOCKS;
+    IntStream.range(0, 3)
+        .forEach(
+            _ ->
+                cluster
+                    .getScheduler()
+                    .runUntil(
+                        () -> getSurvivor().getLog().getCommittedHeight() >= height, TIMEOUT_MS));
+    Proposal saved = getSurvivor().getLog().readBlock(height).proposal();
+    getHonestMachines().forEach(Machine::wipeDisk);
+    cluster.getScheduler().runFor(1000);
+    List<Machine> running = Fixtures.getMachines(cluster, 0, 1, 2, 3, 4);
+    running.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(5000);
+
+    operators.submitPlan(operators.signPlan(running));
+
+    waitUntil(
+        () ->
+            running.stream()
+                .allMatch(
+                    machine ->
+                        machine.getStatus().isActive()
+                            && machine.getLog().getMissingBlockCount() == 0));
+    assertThat(running)
+        .allMatch(machine -> machine.getLog().readBlock(height).proposal().equals(saved));
   }
 
   /** Bug 473: the liar offers its whole log while the replicas wait for the term. */
@@ -311,6 +432,11 @@ class DiscardedLogTest {
   }
 
   private void startClusterWithWithholdingLiar(Predicate<PeerMessage> isWithheld) {
+    startClusterWithWithholdingLiar(isWithheld, false);
+  }
+
+  private void startClusterWithWithholdingLiar(
+      Predicate<PeerMessage> isWithheld, boolean usesSnapshots) {
     ServerHooks withholding =
         Fixtures.rewriteMessages(
             message -> isWithheld.test(message) ? new PeerMessage.ReplyRequest(0) : message);
@@ -326,7 +452,7 @@ class DiscardedLogTest {
             return createLiarHooks().acceptMessage(sender, message);
           }
         },
-        false);
+        usesSnapshots);
   }
 
   /** Bug 102: until its blocks arrive, this survivor sends what the liar above does. */
@@ -453,9 +579,11 @@ class DiscardedLogTest {
     healPartition.run();
     getSurvivor().startProcess();
     cluster.getScheduler().runFor(3000);
+    RecoveryCertificate plan = operators.signPlan(cluster.getMachines());
     fetched.add(discarded);
+    getSurvivor().submitRecoveryPlan(plan);
 
-    submitPlan(operators.signPlan(getHonestMachines()));
+    submitPlan(plan);
 
     cluster.getScheduler().runFor(3000);
     assertLogIsComplete(getSurvivor());

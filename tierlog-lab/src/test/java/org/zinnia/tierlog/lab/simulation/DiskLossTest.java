@@ -27,6 +27,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
@@ -174,7 +175,8 @@ class DiskLossTest {
                 new RecoveryPlanner(cluster.getEpoch(0), reports)
                     .draftPlan(LossConsent.NONE, Instant.EPOCH))
         .hasMessageContaining("member 0 reports epoch 1");
-    RecoveryPlan plan = operators.signPlan(getMachines(1, 2, 3)).statement();
+    long knownHeight = reports.get(3).highest().getProposal().height();
+    RecoveryPlan plan = operators.signPlan(getMachines(1, 2, 3), knownHeight).statement();
     assertThatThrownBy(() -> new RecoveryPlanner(cluster.getEpoch(0), reports).checkPlan(plan))
         .hasMessageContaining("member 0 has a higher certificate");
   }
@@ -182,13 +184,13 @@ class DiskLossTest {
   /** Bug 235. */
   @ParameterizedTest(name = "boundariesBelow={0}, boundariesAbove={1}")
   @CsvSource({"0, 0", "0, 1", "2, 0"})
-  void aPlanThatIgnoresADamagedReplicaKeepsItsBlocksBelowTheDamage(
+  void aPlanThatGivesUpDamagedBlocksKeepsThoseBelowTheDamage(
       int boundariesBelow, int boundariesAbove) {
     Proposal intact = damageLastCopyOfTheLog(boundariesBelow, boundariesAbove);
     List<Machine> emptied = getMachines(1, 2, 3);
+    operators.submitPlan(operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER));
+    cluster.getScheduler().runFor(STALL_MS);
     getMachines(0).forEach(Machine::killProcess);
-
-    operators.submitPlan(operators.signPlan(emptied));
 
     waitForHeight(emptied, intact.getHeight() + 64);
     assertThat(emptied)

@@ -117,10 +117,15 @@ class ReplacedProcessTest {
     getMachine(4).killProcess();
     restartOnEmptyDisks(emptied);
     getMachine(0).killProcess();
+    long height = survivor.getLog().getCommittedHeight();
 
     heal.run();
     cluster.getScheduler().runFor(STALL_MS);
 
+    assertThat(survivor.getLog().getCommittedHeight()).isEqualTo(height);
+    assertThat(emptied).noneMatch(machine -> machine.getStatus().isActive());
+    getMachine(0).startProcess();
+    cluster.getScheduler().runFor(STALL_MS);
     assertThat(survivor.getFenceCount()).isOne();
   }
 

@@ -310,11 +310,25 @@ class SupersededDiskTest {
     return committed;
   }
 
-  /** A rolled-back machine that meets its own vote abstains, so the log may not grow further. */
+  /**
+   * A rolled-back machine that meets its own vote abstains, so the log may wait for the other
+   * machines, or for a plan.
+   */
   private void assertEveryLogHas(Proposal committed) {
     cluster.getScheduler().runFor(STALL_MS);
     assertThat(cluster.getMachines())
-        .filteredOn(machine -> machine.getStatus() != null)
+        .filteredOn(
+            machine ->
+                machine.getStatus() != null
+                    && machine.getLog().getCommittedHeight() >= committed.getHeight())
+        .isNotEmpty()
+        .allMatch(
+            machine ->
+                machine.getLog().readBlock(committed.getHeight()).proposal().equals(committed));
+
+    cluster.getMachines().forEach(Machine::startProcess);
+    new SimulatedOperators(cluster).recoverTopLayer();
+    assertThat(cluster.getMachines())
         .allMatch(
             machine ->
                 machine.getLog().readBlock(committed.getHeight()).proposal().equals(committed));

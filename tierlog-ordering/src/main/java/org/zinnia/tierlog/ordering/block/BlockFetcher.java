@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -13,6 +14,7 @@ import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Fetches the blocks that this replica lacks into its inbox.
@@ -33,6 +35,9 @@ final class BlockFetcher {
 
   /** The highest block that is needed and has not been received. */
   private @Nullable ProposalRef target;
+
+  /** The height of the last committed block that waits in the inbox for its descendants, or 0. */
+  private long waitingHeight;
 
   /** The target of the last request. */
   private @Nullable ProposalRef requested;
@@ -61,7 +66,7 @@ final class BlockFetcher {
   PeerMessage createRequest() {
     return new PeerMessage.BlockRequest(
         epoch.getValidators().getEngine(),
-        chain.getRoot().height(),
+        Math.max(waitingHeight, chain.getRoot().height()),
         target == null ? chain.getRoot() : target);
   }
 
@@ -96,8 +101,20 @@ final class BlockFetcher {
     fetcher.onConnectionLost(member);
   }
 
-  void poll(boolean isLeaderSilent) {
+  /**
+   * Sends a request if one is due. {@code needsDescendants} is whether a commit waits for later
+   * blocks.
+   */
+  void poll(boolean isLeaderSilent, boolean needsDescendants) {
     updateTarget();
+    List<Proposal> waiting = needsDescendants ? inbox.getCommittedPath() : List.of();
+    waitingHeight = 0;
+    if (!waiting.isEmpty() && waiting.size() < BlockProcessor.LOOKAHEAD_BLOCKS) {
+      waitingHeight = waiting.getLast().getHeight();
+      ProposalRef gap =
+          inbox.findGap(Objects.requireNonNull(inbox.getHighestCommit()).getCommitted());
+      target = gap != null ? gap : inbox.findGap(engine.getHighestCertificate().getProposal());
+    }
     boolean isDue =
         target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
     if (isDue && fetcher.pollReady()) {

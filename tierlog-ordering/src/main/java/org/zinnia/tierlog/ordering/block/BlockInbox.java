@@ -133,7 +133,10 @@ final class BlockInbox {
     return certificate != null && certificate.commits(block);
   }
 
-  /** Returns whether {@code blocks} lead from the root to {@code tip} without a gap. */
+  /**
+   * Returns whether {@code blocks} lead from the root, or a committed block that does, to {@code
+   * tip} without a gap.
+   */
   boolean connectsToRoot(List<Proposal> blocks, ProposalRef tip) {
     ProposalRef expected = tip;
     for (Proposal block : blocks.reversed()) {
@@ -141,7 +144,7 @@ final class BlockInbox {
         return false;
       }
       expected = block.getParent();
-      if (expected.equals(chain.getRoot())) {
+      if (expected.equals(chain.getRoot()) || (hasCommit(expected) && findGap(expected) == null)) {
         return true;
       }
     }
@@ -150,6 +153,10 @@ final class BlockInbox {
 
   @Nullable QuorumCertificate getLowestCommit() {
     return commits.isEmpty() ? null : commits.firstEntry().getValue();
+  }
+
+  @Nullable QuorumCertificate getHighestCommit() {
+    return commits.isEmpty() ? null : commits.lastEntry().getValue();
   }
 
   /** Returns the received blocks from the root to the highest commit that they reach. */

@@ -2,7 +2,9 @@ package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.BlockStore;
@@ -30,6 +32,9 @@ final class BlockProcessor {
    * step ahead. A lane that waits for a slow peer then does not stop the others.
    */
   private static final int PREFETCH_BLOCKS = 32;
+
+  /** Among this many blocks above the log's end, one carries the certificate of another. */
+  static final int LOOKAHEAD_BLOCKS = 1 + EngineConfig.PIPELINE_DEPTH;
 
   private final StepClock clock;
   private final BlockStore store;
@@ -143,9 +148,7 @@ final class BlockProcessor {
     Block block = proposal.getBlock();
     // A replica that fetched one block's batches in each round trip could fall behind for ever.
     List<Proposal> longestPath = inbox.getCommittedPath();
-    List<Proposal> ahead = longestPath.isEmpty() ? path : longestPath;
-    int count = 2 * PREFETCH_BLOCKS - (int) (chain.getRoot().height() % PREFETCH_BLOCKS);
-    prefetchBatches(ahead.get(Math.min(ahead.size(), count) - 1).getBlock());
+    prefetchBatches(longestPath.isEmpty() ? path : longestPath);
 
     if (!requireBatches(block)) {
       return false;
@@ -164,7 +167,9 @@ final class BlockProcessor {
     return true;
   }
 
-  private void prefetchBatches(Block block) {
+  private void prefetchBatches(List<Proposal> path) {
+    int count = 2 * PREFETCH_BLOCKS - (int) (chain.getRoot().height() % PREFETCH_BLOCKS);
+    Block block = path.get(Math.min(path.size(), count) - 1).getBlock();
     for (int lane = 0; lane < lanes.size(); lane++) {
       LaneChain laneChain = lanes.get(lane).getChain();
       ProposalRef tip = block.cut().get(lane).batch();
@@ -195,8 +200,28 @@ final class BlockProcessor {
    * @param certified the block of the highest quorum certificate
    */
   void validateBlocks(ProposalRef certified) {
+    validateEntries(_ -> true, block -> inbox.getPath(certified).contains(block));
+  }
+
+  /**
+   * Does the same while commits are pending, for the stored blocks, and for the next few others if
+   * {@code includesReceived}.
+   */
+  void validateAhead(ProposalRef certified, boolean includesReceived) {
+    List<Proposal> committedPath = includesReceived ? inbox.getCommittedPath() : List.of();
+    if (!committedPath.isEmpty()) {
+      prefetchBatches(committedPath);
+    }
+    long maxHeight = chain.getRoot().height() + (includesReceived ? LOOKAHEAD_BLOCKS : 0);
+    validateEntries(
+        entry -> entry.source == BlockInbox.Source.STORE || entry.proposal.getHeight() <= maxHeight,
+        block -> committedPath.contains(block) || inbox.getPath(certified).contains(block));
+  }
+
+  private void validateEntries(
+      Predicate<BlockInbox.Entry> filter, Predicate<Proposal> isCertified) {
     for (BlockInbox.Entry entry : inbox.getConnectedEntries().reversed()) {
-      String fault = tryValidate(entry, certified);
+      String fault = filter.test(entry) ? tryValidate(entry, isCertified) : null;
       if (fault != null) {
         entry.stage = BlockInbox.Stage.INVALID;
         if (entry.source == BlockInbox.Source.LEADER) {
@@ -210,7 +235,7 @@ final class BlockProcessor {
   /**
    * Returns the block's fault, or null if it is now held or still waits for batches or execution.
    */
-  private @Nullable String tryValidate(BlockInbox.Entry entry, ProposalRef certified) {
+  private @Nullable String tryValidate(BlockInbox.Entry entry, Predicate<Proposal> isCertified) {
     Proposal proposal = entry.proposal;
     Block block = proposal.getBlock();
     HeldBlock parent = chain.getBlock(proposal.getParent());
@@ -223,7 +248,7 @@ final class BlockProcessor {
               : rules.findHeaderFault(parent, proposal);
       // A quorum has checked a certified header. Release 0.1.0 had another order of leaders, so the
       // seed signature of its last boundary can fail here.
-      if (fault != null && !inbox.getPath(certified).contains(proposal)) {
+      if (fault != null && !isCertified.test(proposal)) {
         return fault;
       }
       entry.stage = BlockInbox.Stage.HEADER_VALID;
@@ -234,7 +259,7 @@ final class BlockProcessor {
     boolean isStateKnown = repeatsState || executedStates.hasExecuted(executedHeight);
     // A quorum has checked the state of a certified block. A power cut can lose the commits that
     // lead to that state, and only a descendant of this block commits them again.
-    if (!requireBatches(block) || !(isStateKnown || inbox.getPath(certified).contains(proposal))) {
+    if (!requireBatches(block) || !(isStateKnown || isCertified.test(proposal))) {
       return null;
     }
     if (!rules.isCutValid(parent, block.cut())) {

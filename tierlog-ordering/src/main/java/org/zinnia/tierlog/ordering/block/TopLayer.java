@@ -83,6 +83,11 @@ public final class TopLayer extends TierHost {
   /** Names what the leader should have included by now, if anything. */
   private @Nullable String overdueWork;
 
+  private boolean isPlanBaseRequired;
+
+  /** Whether the last attempt to commit lacked a base, since the last poll. */
+  private boolean isPlanBaseMissing;
+
   public TopLayer(
       TierServices services,
       BlockStore store,
@@ -178,28 +183,56 @@ public final class TopLayer extends TierHost {
     return new RecoveryReport(
         report.nonce(),
         report.isDiskTrusted(),
-        startJustify.isAbove(report.highest()) ? startJustify : report.highest(),
+        // A boundary that the shell has fetched is known only to the inbox.
         Stream.concat(
-                Stream.of(report.highest(), lastHeldCertificate),
-                chain.streamProposals().map(Proposal::getJustify))
-            .filter(certificate -> chain.holds(certificate.getProposal()))
+                Stream.of(report.highest(), startJustify),
+                Stream.ofNullable(inbox.getHighestCommit()))
             .max(Comparator.comparing(QuorumCertificate::getRank))
-            .orElse(null),
+            .orElseThrow(),
+        streamHeldCertificates().max(Comparator.comparing(QuorumCertificate::getRank)).orElse(null),
         chain.getRoot().height());
   }
 
+  private Stream<QuorumCertificate> streamHeldCertificates() {
+    return Stream.concat(
+            Stream.of(engine.getHighestCertificate(), lastHeldCertificate),
+            chain.streamProposals().map(Proposal::getJustify))
+        .filter(certificate -> chain.holds(certificate.getProposal()));
+  }
+
   /**
-   * Follows a verified plan. One that gives up certificates must cover this process and keep its
-   * blocks. Otherwise the log may have resumed without it, and have those certificates.
+   * Sets whether a block may be committed only with a <em>base</em>: a held, certified block that
+   * is or extends it. A recovery plan cannot start from a log without one, and a faulty source
+   * could withhold it.
    */
-  public void onRecoveryPlan(RecoveryPlan plan) {
+  public void setPlanBaseRequired(boolean isRequired) {
+    isPlanBaseRequired = isRequired;
+  }
+
+  /** The epoch after a boundary starts from its genesis certificate. */
+  private boolean hasPlanBase(List<Proposal> committedPath) {
+    ProposalRef next = committedPath.getFirst().getRef();
+    return streamHeldCertificates().anyMatch(base -> chain.isAncestor(next, base.getProposal()))
+        || committedPath.stream()
+            .anyMatch(
+                block -> block.getBlock().checkpoint().isBoundary() && chain.holds(block.getRef()));
+  }
+
+  /**
+   * Follows a verified plan, and returns whether it does. One that gives up certificates must cover
+   * this process and keep its blocks. Otherwise the log may have resumed without it, and have those
+   * certificates.
+   */
+  public boolean onRecoveryPlan(RecoveryPlan plan) {
     RecoveryReport report = createRecoveryReport();
     if (plan.consent().maxDiscardedHeight() == 0
-        || (plan.coversProcess(services.outbox().getSelf(), report)
+        || (plan.coversProcess(services.outbox().getSelf(), report.nonce(), report.isDiskTrusted())
             && !plan.omitsBlocksOf(report))) {
       engine.onRecoveryPlan(plan);
       inbox.removeCommits(engine::isGivenUp);
+      return true;
     }
+    return false;
   }
 
   /** Returns the height of the newest block in the store, committed or not. */
@@ -338,7 +371,9 @@ public final class TopLayer extends TierHost {
    * Appends the next committed block to the log and returns it, or returns null if none is ready.
    */
   public @Nullable CommittedBlock commitNextBlock() {
-    CommittedBlock block = processor.commitNextBlock();
+    List<Proposal> path = isPlanBaseRequired ? inbox.getCommittedPath() : List.of();
+    isPlanBaseMissing = !path.isEmpty() && !hasPlanBase(path);
+    CommittedBlock block = isPlanBaseMissing ? null : processor.commitNextBlock();
     if (block != null) {
       engine.onCommitted(block.proposal());
     }
@@ -377,6 +412,8 @@ public final class TopLayer extends TierHost {
 
     if (inbox.getLowestCommit() == null) {
       processor.validateBlocks(engine.getHighestCertificate().getProposal());
+    } else if (isPlanBaseRequired) {
+      processor.validateAhead(engine.getHighestCertificate().getProposal(), isPlanBaseMissing);
     }
     if (chain.holds(engine.getHighestCertificate().getProposal())) {
       lastHeldCertificate = engine.getHighestCertificate();
@@ -389,7 +426,8 @@ public final class TopLayer extends TierHost {
     }
     getLink().poll();
     seedAnnouncer.poll();
-    fetcher.poll(getLink().isLeaderSilent());
+    fetcher.poll(getLink().isLeaderSilent(), isPlanBaseMissing);
+    isPlanBaseMissing = false;
   }
 
   /** Names something that this replica holds and the leader is overdue with, or returns null. */

@@ -105,6 +105,16 @@ public record RecoveryPlan(
         && other.isAbove(certificate);
   }
 
+  /**
+   * Returns whether {@code boundary}, of the plan's epoch or a later one, is in the blocks that it
+   * gives up.
+   */
+  public boolean givesUpBoundary(QuorumCertificate boundary) {
+    return boundary.getView().getTerm() < term
+        && (boundary.statement().engine().epoch() > engine().epoch() || isExceededBy(boundary))
+        && boundary.getProposal().height() <= consent.maxDiscardedHeight();
+  }
+
   /** Returns whether the replica of {@code report} has blocks above the plan's. */
   public boolean omitsBlocksOf(RecoveryReport report) {
     return report.logHeight() > getHeight()
@@ -124,10 +134,9 @@ public record RecoveryPlan(
         now);
   }
 
-  /** Returns whether the plan relies on the process of {@code member} that made {@code report}. */
-  public boolean coversProcess(int member, RecoveryReport report) {
-    return containsNonce(report.nonce())
-        || (report.isDiskTrusted() && intactMembers.contains(member));
+  /** Returns whether the plan relies on the process of {@code member} that has {@code nonce}. */
+  public boolean coversProcess(int member, Nonce nonce, boolean isDiskTrusted) {
+    return containsNonce(nonce) || (isDiskTrusted && intactMembers.contains(member));
   }
 
   public boolean containsNonce(Nonce nonce) {

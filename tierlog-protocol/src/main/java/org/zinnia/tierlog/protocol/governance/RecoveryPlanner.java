@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -21,7 +22,10 @@ public final class RecoveryPlanner {
   private final ValidatorSet validators;
   private final Map<Integer, RecoveryReport> reportsByMember;
 
-  /** The reports whose certificates are valid in the epoch. Any other counts as no answer. */
+  /**
+   * The reports without an invalid certificate of the epoch. Any other counts as no answer.
+   * Replicas copy nothing before they have a plan, so they may be in earlier epochs.
+   */
   private final Map<Integer, RecoveryReport> validReports;
 
   public RecoveryPlanner(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
@@ -36,6 +40,7 @@ public final class RecoveryPlanner {
             report ->
                 !Stream.concat(Stream.of(report.highest()), Stream.ofNullable(report.highestHeld()))
                     .distinct()
+                    .filter(this::isOfEpoch)
                     .allMatch(validators::verifyCertificate));
   }
 
@@ -78,6 +83,7 @@ public final class RecoveryPlanner {
     QuorumCertificate base =
         reports.values().stream()
             .flatMap(report -> Stream.ofNullable(report.highestHeld()))
+            .filter(this::isOfEpoch)
             .max(Comparator.comparing(QuorumCertificate::getRank))
             .orElseThrow(
                 () ->
@@ -87,6 +93,14 @@ public final class RecoveryPlanner {
         new RecoveryPlan(
             base, RecoveryPlan.selectTerm(base, now), intactMembers, lostReplicas, consent);
     checkPlan(plan);
+    long voterCount =
+        reports.values().stream().filter(report -> report.logHeight() <= plan.getHeight()).count();
+    Checks.checkArgument(
+        voterCount >= validators.getQuorum(),
+        "%d replicas can resume at height %d, expected at least %d: restore or empty damaged ones, but keep the one that supplies the log",
+        voterCount,
+        plan.getHeight(),
+        validators.getQuorum());
     return plan;
   }
 
@@ -102,10 +116,8 @@ public final class RecoveryPlanner {
         (member, report) ->
             Checks.checkArgument(
                 plan.consent().ignoredMembers().contains(member)
-                    || !(validReports.containsKey(member)
-                        ? plan.omitsBlocksOf(report)
-                        : report.logHeight() > plan.getHeight()),
-                "member %d holds blocks above height %d, where the recovery plan resumes: propose a new plan once the others have copied them, or give up its data with --ignore-member",
+                    || !omitsSuppliableBlocks(plan, member, report),
+                "member %d holds blocks above height %d, where the recovery plan resumes: propose a new plan, or give up all its data with --ignore-member",
                 member,
                 plan.getHeight()));
     for (int member : plan.intactMembers()) {
@@ -128,6 +140,20 @@ public final class RecoveryPlanner {
                 >= validators.getQuorum(),
         "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
         restartedMembers);
+  }
+
+  /** Only the height in the plan's consent covers the blocks above a replica's damage. */
+  private boolean omitsSuppliableBlocks(RecoveryPlan plan, int member, RecoveryReport report) {
+    if (!validReports.containsKey(member)) {
+      return report.logHeight() > plan.getHeight();
+    }
+    return report.hasOnlyPrefix()
+        ? plan.isExceededBy(Objects.requireNonNull(report.highestHeld()))
+        : plan.omitsBlocksOf(report);
+  }
+
+  private boolean isOfEpoch(QuorumCertificate certificate) {
+    return certificate.statement().engine().epoch() == epoch.getNumber();
   }
 
   private void checkNoAbsentMember(Set<Integer> answeringMembers, LossConsent consent) {
@@ -153,8 +179,9 @@ public final class RecoveryPlanner {
         (member, report) ->
             Checks.checkArgument(
                 getEpochNumber(report) <= epoch.getNumber()
-                    || consent.ignoredMembers().contains(member),
-                "member %d reports epoch %d, expected at most %d: connect the others to a replica that holds the certified block at the boundary, restore a later backup, or give up that data with --ignore-member",
+                    || consent.ignoredMembers().contains(member)
+                    || (report.hasOnlyPrefix() && consent.maxDiscardedHeight() > 0),
+                "member %d reports epoch %d, expected at most %d: start a replica that holds the certified block at the boundary, or restore a later backup. If that member's log is damaged, --give-up-height keeps the blocks below the damage, and --ignore-member gives up all its data",
                 member,
                 getEpochNumber(report),
                 epoch.getNumber()));
@@ -169,6 +196,7 @@ public final class RecoveryPlanner {
           }
           if (getEpochNumber(report) > epoch.getNumber()
               || (validReports.containsKey(member)
+                  && isOfEpoch(report.highest())
                   && report.highest().isAbove(plan.certificate()))) {
             membersByHeight.put(report.highest().getProposal().height(), member);
           }
@@ -177,7 +205,7 @@ public final class RecoveryPlanner {
     if (highest != null) {
       Checks.checkArgument(
           highest.getKey() <= plan.consent().maxDiscardedHeight(),
-          "member %d has a higher certificate than the recovery plan, which resumes at height %d, and no replica of the plan holds the certified block at height %d: let them copy it, or restore a later backup, and propose a new plan. A backup whose snapshot file is newer than its log must be restored without that file. To lose those blocks instead, propose with --give-up-height %d",
+          "member %d has a higher certificate than the recovery plan, which resumes at height %d, and no replica of the plan holds the certified block at height %d: start its holder, or restore a later backup, and propose a new plan. A backup whose snapshot file is newer than its log must be restored without that file. To lose those blocks instead, propose with --give-up-height %d",
           highest.getValue(),
           plan.getHeight(),
           highest.getKey(),

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param nonce identifies the running process
  * @param highest the highest quorum certificate that it knows, which is at least its lock
- * @param highestHeld the highest one whose block it holds, with all data, and can extend
+ * @param highestHeld the highest one whose block it can supply, with all data
  * @param logHeight the height that its log has, or had before damage. Nothing proves it
  */
 public record RecoveryReport(
@@ -32,6 +32,11 @@ public record RecoveryReport(
   public RecoveryReport(
       Nonce nonce, boolean isDiskTrusted, QuorumCertificate highest, boolean holdsProposal) {
     this(nonce, isDiskTrusted, highest, holdsProposal ? highest : null, 0);
+  }
+
+  /** Returns whether the replica can supply only the blocks below damage, and so cannot vote. */
+  public boolean hasOnlyPrefix() {
+    return highestHeld != null && highestHeld.getProposal().height() < logHeight;
   }
 
   public static RecoveryReport decode(Decoder decoder) {

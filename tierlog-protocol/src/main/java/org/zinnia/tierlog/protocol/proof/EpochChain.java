@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -39,6 +40,9 @@ public final class EpochChain {
   private final List<Consumer<Configuration>> listeners = new CopyOnWriteArrayList<>();
   private final boolean isReplaceable;
   private volatile State state;
+
+  /** The boundaries that {@link #addBoundary} refuses. Guarded by {@code this}. */
+  private Predicate<QuorumCertificate> isGivenUp = _ -> false;
 
   public EpochChain(Epoch firstEpoch) {
     this(new State(List.of(), List.of(firstEpoch), -1), false);
@@ -245,7 +249,31 @@ public final class EpochChain {
       branch.addVerifiedBoundaries(List.of(boundary));
       adoptIfLater(branch);
     } else {
-      addVerifiedBoundaries(List.of(boundary));
+      addUnlessGivenUp(boundary);
+    }
+  }
+
+  private synchronized void addUnlessGivenUp(OrderCertificate boundary) {
+    long number = boundary.checkpoint().epoch();
+    int knownCount = state.boundaries().size();
+    InvalidProofException.checkProof(
+        number < knownCount || (number == knownCount && !isGivenUp.test(boundary.certificate())),
+        "a recovery plan has given up the boundary of epoch %d",
+        number);
+    addVerifiedBoundaries(List.of(boundary));
+  }
+
+  /**
+   * Removes the boundaries from {@code epoch} on, and has {@link #addBoundary} refuse that epoch's,
+   * if {@code filter} accepts them all. It is the only way in which a replica's chain shrinks. The
+   * log must not have reached them.
+   */
+  public synchronized void discardBoundaries(long epoch, Predicate<QuorumCertificate> filter) {
+    List<OrderCertificate> known = state.boundaries();
+    if (known.stream().skip(epoch).map(OrderCertificate::certificate).allMatch(filter)) {
+      isGivenUp =
+          boundary -> boundary.statement().engine().epoch() == epoch && filter.test(boundary);
+      setState(copyUntil(epoch).state);
     }
   }
 

@@ -177,8 +177,7 @@ public final class HistoryServer {
     EngineId engine = message.engine();
     int lastEpoch = store.getBoundaries().size();
     if (engine.epoch() > Math.min(lastEpoch, epochs.getLatestEpoch().getNumber())
-        || store.getContiguousHeight(store.getHorizonHeight()) < store.getCommittedHeight()
-        || !store.getSalvage().listLostRanges().isEmpty()) {
+        || !IntactPrefixReader.isPrefixComplete(store)) {
       return;
     }
     switch (message) {

@@ -10,19 +10,38 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 /**
  * Sends the blocks below damage that has cut off the end of the log, on a read thread. They may be
  * the last copy. A recovery plan needs the block of the highest certificate that any replica knows,
  * so it sends no certificate of a block above them.
  */
-record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader reader) {
+public record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader reader) {
   private static final int MAX_SCANNED_BLOCKS = 32;
   private static final long SCAN_COST_BYTES = MAX_SCANNED_BLOCKS * HistoryReader.RECORD_COST_BYTES;
 
+  /**
+   * Returns the highest certificate whose block the prefix has, or null if it is not served. The
+   * prefix ends in {@code epoch}.
+   */
+  public static @Nullable QuorumCertificate findPlanBase(ReplicaStore store, Epoch epoch) {
+    if (!isPrefixComplete(store)) {
+      return null;
+    }
+    QuorumCertificate commit = findLastCommit(store, epoch.getValidators().getEngine());
+    return commit != null ? commit : epoch.getValidators().getGenesisCertificate();
+  }
+
+  /** A peer that is offered a prefix with a gap would wait for the rest. */
+  static boolean isPrefixComplete(ReplicaStore store) {
+    return store.getContiguousHeight(store.getHorizonHeight()) >= store.getCommittedHeight()
+        && store.getSalvage().listLostRanges().isEmpty();
+  }
+
   /** Sends the prefix's last commit certificate, if it has one of {@code engine}. */
   long sendLastCommit(int peer, EngineId engine) {
-    QuorumCertificate commit = findLastCommit(engine);
+    QuorumCertificate commit = findLastCommit(store, engine);
     if (commit != null) {
       network.send(peer, new BlockResponse(engine, List.of(), commit));
     }
@@ -30,7 +49,7 @@ record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader rea
   }
 
   long sendBlocks(int peer, BlockRequest request) {
-    QuorumCertificate commit = findLastCommit(request.engine());
+    QuorumCertificate commit = findLastCommit(store, request.engine());
     if (commit == null) {
       return SCAN_COST_BYTES;
     }
@@ -46,7 +65,7 @@ record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader rea
                 .toList());
   }
 
-  private @Nullable QuorumCertificate findLastCommit(EngineId engine) {
+  private static @Nullable QuorumCertificate findLastCommit(ReplicaStore store, EngineId engine) {
     long endHeight = store.getCommittedHeight();
     // The block that has lost a batch may still have its header, which certifies the one before.
     for (long height = endHeight + 1;

@@ -120,6 +120,11 @@ public final class SnapshotFetcher {
     verifiedEpoch = currentEpoch;
   }
 
+  /** Leaves a source whose snapshot was valid, but is of no use. */
+  public void replaceSource() {
+    sources.skipSource();
+  }
+
   /** Reports any message from {@code peer}. */
   public void onPeerAlive(int peer) {
     sources.onPeerAlive(peer);

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
@@ -34,12 +35,18 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
 
   private void admitPlan(RecoveryCertificate certificate, ReadScheduler.Scope scope)
       throws InterruptedException, StatusException {
-    Epoch epoch = epochs.getLatestEpoch();
+    RecoveryPlan plan = certificate.statement();
+    long number = plan.engine().epoch();
+    EpochChain known = epochs.copy();
+    long latestNumber = known.getLatestEpoch().getNumber();
     // The plan's first commit may have ended its epoch. The report then shows the caller the
     // result.
-    if (certificate.statement().engine().epoch() < epoch.getNumber()) {
+    if (number < latestNumber
+        && (number < replica.getStatus().epoch()
+            || !plan.givesUpBoundary(known.getBoundaries(latestNumber).getLast().certificate()))) {
       return;
     }
+    Epoch epoch = known.getEpoch(Math.min(number, latestNumber));
     if (!scope.readStore(() -> certificate.verify(epoch.getValidators()))) {
       throw Status.FAILED_PRECONDITION
           .withDescription(

@@ -1,0 +1,69 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.service.DiskTrust;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Decides whether this process may confirm that no later term exists. An empty, restored or damaged
+ * disk may have lost the boundary of such a term.
+ */
+final class TermWitness {
+  private final EpochChain epochs;
+  private final ReplicaStore store;
+  private final DiskTrust trust;
+  private final Predicate<Checkpoint> isOwnPromotion;
+  private @Nullable RecoveryPlan plan;
+
+  TermWitness(
+      EpochChain epochs,
+      ReplicaStore store,
+      DiskTrust trust,
+      Predicate<Checkpoint> isOwnPromotion) {
+    this.isOwnPromotion = isOwnPromotion;
+    this.epochs = epochs;
+    this.store = store;
+    this.trust = trust;
+  }
+
+  @Nullable RecoveryPlan getPlan() {
+    return plan;
+  }
+
+  /** Keeps a verified plan unless it has one of a later term, and returns whether it does. */
+  boolean acceptPlan(RecoveryPlan offered) {
+    if (plan != null && plan.term() > offered.term()) {
+      return false;
+    }
+    plan = offered;
+    return true;
+  }
+
+  /** Returns whether this process knows of every term that its member has helped to start. */
+  boolean canConfirmTerm() {
+    return isLogComplete()
+        && (trust.isTopLayerTrusted()
+            || isOwnPromotion.test(epochs.getLatestEpoch().getStartCheckpoint())
+            || (plan != null
+                && plan.containsNonce(trust.getProcessNonce())
+                && plan.term() <= epochs.getLatestTerm()));
+  }
+
+  /** Returns the plan that covers this process of {@code member}, unless its term has begun. */
+  @Nullable RecoveryPlan findPendingPlan(int member) {
+    return plan != null
+            && plan.term() > epochs.getLatestTerm()
+            && isLogComplete()
+            && plan.coversProcess(member, trust.getProcessNonce(), trust.isTopLayerTrusted())
+        ? plan
+        : null;
+  }
+
+  private boolean isLogComplete() {
+    return store.getSalvage().getTipLag() == 0;
+  }
+}
