@@ -102,6 +102,17 @@ public final class Lane {
     return committed;
   }
 
+  /**
+   * Like {@link #getCommitted}, but verified. Each forgery that it meets costs its source the lane.
+   */
+  public @Nullable QuorumCertificate findValidCommit() {
+    QuorumCertificate commit = findHighestHeldCommit();
+    while (commit != null && !verifyCertificate(commit)) {
+      commit = findHighestHeldCommit();
+    }
+    return commit;
+  }
+
   /** Returns whether a committed block has suspended the lane, which then ignores everything. */
   public boolean isSuspended() {
     return isSuspended;

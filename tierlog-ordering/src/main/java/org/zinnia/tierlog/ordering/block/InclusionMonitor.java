@@ -112,9 +112,22 @@ final class InclusionMonitor {
   private boolean verifyCommit(Lane lane, QuorumCertificate certificate) {
     boolean isValid = lane.verifyCertificate(certificate);
     if (!isValid) {
-      commitsByLane.get(lane.getIndex()).clear();
+      removeForgedCommits(lane);
     }
     return isValid;
+  }
+
+  /**
+   * A forged certificate hides the lane's valid ones. The time of one of those must run from now
+   * on, or each further forger could restart the deadline.
+   */
+  private void removeForgedCommits(Lane lane) {
+    Deque<Commit> commits = commitsByLane.get(lane.getIndex());
+    commits.removeIf(commit -> !lane.verifyCertificate(commit.certificate()));
+    QuorumCertificate valid = commits.isEmpty() ? lane.findValidCommit() : null;
+    if (valid != null) {
+      commits.add(new Commit(valid, clock.getNowMs()));
+    }
   }
 
   private boolean pollLane(Lane lane, int leader) {
@@ -142,6 +155,9 @@ final class InclusionMonitor {
             sinceMs,
             lane.getIndex() == assignedLane ? nextAssignedReminder : nextUnassignedReminder)) {
       if (!verifyCommit(lane, newest)) {
+        if (!commits.isEmpty()) {
+          outbox.send(leader, new PeerMessage.LaneCommit(commits.getLast().certificate()));
+        }
         return false;
       }
       outbox.send(leader, new PeerMessage.LaneCommit(newest));
