@@ -83,6 +83,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Resuming after a power cut](power-cut.md)
 - [Checking the promises on a real cluster](promise-check.md)
 - [Protected keys](protected-keys.md)
+- [Reading the core against its promises](reading-the-core.md)
 - [Receipts, block times and statements](receipts-and-statements.md)
 - [Relays that measure their own queues](relay-congestion.md)
 - [Which relay and repair rules a promise needs](relay-rules.md)
