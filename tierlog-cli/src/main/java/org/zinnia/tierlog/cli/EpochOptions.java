@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 final class EpochOptions {
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final String TOO_FEW_ANSWERS =
-      "too few replicas answer or vote to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap";
+      "too few replicas answer or vote to establish the current configuration: the cluster is stopped or unreachable. If all replicas have moved since the genesis, pass --bootstrap. If they run release 0.3.0 or earlier, use the command of that release";
 
   @Option(
       names = "--bootstrap",
