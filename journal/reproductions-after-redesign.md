@@ -3,11 +3,9 @@
 A model that wrote none of the product ran the earlier testers' scripts on real processes of `a0fda07a`, after flow control, failover and the commit path had been redesigned.
 The scripts are not in the repository. Up to nine ran at once on 12 shared cores, with a load average of 60 to 160, so these runs say nothing about time bounds. The later ones used only the JVM's first compiler.
 
-Of 121 scripts, 102 held, 6 are replaced by tests, and 13 have no verdict.
+Of 121 scripts, 102 held then, and 6 are replaced by tests. A second model later [ran the other 13](#the-remaining-13-scripts), and [reviewed](#review-of-the-adaptations-and-replacements) the adaptations and the replacements.
 
 ## Scripts that held after an adaptation
-
-No second tester has checked these adaptations.
 
 | Script | Adaptation |
 |---|---|
@@ -29,14 +27,39 @@ No second tester has checked these adaptations.
 | `adopt_after_restore_mixed_archive` | Adoption is deleted | `ArchiveImportTest.stopsAtAGapAndLeavesTheRestToThePeers`, `.stopsAtEachForgeryAndContinuesFromAnHonestArchive` |
 | `large_block_outcomes_unreadable` | Its block reached only 7,864,321 of the 8,388,609 instructions that it needs | `ReadTest.readsOutcomesThatExceedOneMessage`, which uses a fake replica |
 
-## Scripts without a verdict
+## The remaining 13 scripts
 
-Most of these write gigabytes. Running them side by side was a mistake: they filled the 8 GB of scratch space, and had to be stopped.
+Most of these write gigabytes. The first tester ran them side by side, which filled its disk. The second ran one or two at a time on `cdcb553b`, on four cores that other labs shared at times.
 
-| State | Scripts |
+| Result | Scripts |
 |---|---|
-| Stopped | `archive_unmounted_before_first_deletion`, `hung_archive_reported_ready`, `killed_backfill_lacks_certificates`, `lost_archive`, `restored_range_lacks_certificates`, `restored_segment_overlaps_spans`, and for lack of time `scrub_misses_lost_block` |
-| Not run | `second_restore_reads_replaced_segment`, `s3_copy_timeout_stops_archiving`, `s3_stalled_upload_hangs_archiver`, `released_large_batch_rejected`, `tarball_overwrites_previous_release`, `outage_recovery_time` |
+| Held unchanged | `archive_unmounted_before_first_deletion`, `hung_archive_reported_ready`, `killed_backfill_lacks_certificates`, `restored_range_lacks_certificates`, `restored_segment_overlaps_spans`, `scrub_misses_lost_block`, `s3_copy_timeout_stops_archiving`, `tarball_overwrites_previous_release` |
+| Held unchanged, after a run whose replicas did not start within 60 s beside another lab | `s3_stalled_upload_hangs_archiver` |
+| Held with segments of 64 MiB instead of 1 GiB, since it needed 10.5 GB | `lost_archive` |
+| Held with `tierlog migrate`, which the changelog now requires | `released_large_batch_rejected` |
+| **Failed in one of three runs** | `second_restore_reads_replaced_segment` |
+| **No verdict.** It needs 32 idle cores | `outage_recovery_time`. [Fault results](../docs/reference/fault-results.md) has the same faults on real machines |
+
+No third tester has checked those two adaptations.
+
+The failed run had the most contended cores. The replica noticed the replaced segment by itself, but reopened its store to repair it, where the script expects a repair while it runs.
+It then restored the blocks, and its audit passed, so nothing was lost or answered wrongly. `DamageIsolator` reopens the store by design if the hole holds a record that the replica starts from, or a block that is not yet executed.
+Which of these applied is not traced. The guess was a snapshot that had been installed into that segment. The third run kept the replica down for 60 s more to force one, but logged none.
+
+## Review of the adaptations and replacements
+
+| Script | As strict as the original? |
+|---|---|
+| `plan_revives_losing_bundle` | Yes. With the check of the term removed from all four replicas, it reports the double payment |
+| `term_notice_stops_all_replicas`, `sparse_state_leader_blocks_reads` | Yes, by reading. Each still requires that the lie is sent, or that the liar leads |
+| The three with `--roles`, the two with new log lines, `gateway_double_payment`, `iso_encrypted_for_stale_keys` | Yes, by reading. Faults, limits and verdicts are unchanged |
+| `connect_needs_last_run_block` | Yes. It held in one more run |
+| `gateway_grpc_answers_too_large` | Stricter on the rows, but of other methods. The unary ones now refuse such an answer, which the changelog says and `GrpcApiTest` checks |
+| `gateway_host_clock_extends_key`, `lowered_retention_hides_payment` | The originals require that a key is paid again, which is now forbidden. The tests cover the same clock errors and retentions, with a model of the log |
+| `gateway_new_table_needs_expired_block` | **No.** The original requires a takeover, and the tests require a refusal. The README lists that under its limits |
+| `iso_key_id_collision_hides_message` | Yes at the cause, with keys that really collide. It starts no gateway |
+| `adopt_after_restore_mixed_archive` | Yes, together with `ForeignSegmentTest.aRestoredDirectoryLeavesNoSegmentOfTheOtherBranchInTheArchive`, which the import's tests need for the restore |
+| `large_block_outcomes_unreadable` | The fake replica shares the server's paging code, but not its handler. So the script ran again with a lower precondition, and read an outcome from a real block of 7,860,225 instructions, which has four pages |
 
 ## The recorded check
 
