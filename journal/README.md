@@ -44,6 +44,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Direct writes](direct-writes.md)
 - [Dissemination at full load](dissemination.md)
 - [What grows with the membership in dissemination](dissemination-at-1000.md)
+- [Measurements of releases 0.1.0 to 0.3.0](earlier-measurements.md)
 - [One scheduler for the upload](egress.md)
 - [A cheaper epoch change](epoch-change.md)
 - [A faster restart](fast-start.md)
@@ -88,6 +89,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Relays that measure their own queues](relay-congestion.md)
 - [Which relay and repair rules a promise needs](relay-rules.md)
 - [The speed of replay](replay.md)
+- [Why a replica uses more CPU than in 0.3.0](replica-cpu.md)
 - [The reproductions and the recorded check after the redesign](reproductions-after-redesign.md)
 - [Running a union's own jar](running-a-jar.md)
 - [History for years](s3-archive.md)

@@ -40,7 +40,7 @@ warm-up run. The cluster holds about 30,000 connections, most of them left from 
 
 ## 5,000/s within 2 s
 
-Missed; `docs/reference/performance-one-machine.md` has the runs. At p99, latency is the linger, two intervals and
+Missed; [the earlier measurements](earlier-measurements.md) have the runs. At p99, latency is the linger, two intervals and
 about 0.9 s of network and scheduling, so 2 s needs intervals of 400 ms. An estimate from unit costs at
 that pace, in CPU ms per second and replica, of which about 100 are available:
 
