@@ -51,8 +51,7 @@ public final class ApiException extends RuntimeException {
       case PrunedHistoryException pruned ->
           new ApiException(
               Kind.OUTCOME_UNKNOWN,
-              pruned.getMessage()
-                  + ". A payment there was saved, and is never made again under its key");
+              pruned.getMessage() + ". Pruning undoes no payment, and no key is paid again");
       case ForbiddenException denial ->
           new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
