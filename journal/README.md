@@ -41,6 +41,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [What the fixes of 0.3.0 cost together](cost-of-fixes.md)
 - [Damage on every disk at once](damage.md)
 - [Design review](design-review.md)
+- [Reading the code that handles money](reading-money-code.md)
 - [Direct writes](direct-writes.md)
 - [Dissemination at full load](dissemination.md)
 - [What grows with the membership in dissemination](dissemination-at-1000.md)

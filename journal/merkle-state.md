@@ -125,3 +125,24 @@ No step's gain exceeds the noise. The first two were kept because they do less w
 
 The mix took 1,616 to 1,890 ns in four runs, or at least 529,000/s. The example took 1.0 to 2.2 µs with ample balances and 4.1 to 5.4 µs with a quarter of its payments queued, or at least 185,000/s.
 Its first round of each run, which includes compilation, took 3.0 to 6.0 and 8.2 to 8.3 µs.
+
+## A fast path and one buffer
+
+The earlier attempts used the JVM's default inlining. A replica runs with less, which makes each layer of the general interface cost more, so these figures use a replica's options.
+They are ns of CPU for a transfer. The four builds ran side by side three times, at a load average of up to 290.
+
+| Step | 1,000,000 accounts, Zipf | 10,000 accounts | Allocated bytes, 10,000 accounts |
+|---|---|---|---|
+| Release 0.3.0 | 728, 731, 952 | 309, 316, 346 | 445 |
+| Before | 959, 1,013, 1,069 | 593, 649, 667 | 626 |
+| A transfer that certainly settles skips the transaction | 716, 755, 855 | 419, 431, 454 | 494 |
+| Batches are also read into one reused buffer | 695, 697, 779 | 314, 377, 379 | 85 |
+
+The profile had no hot spot, so tuning the general path could not halve it. The fast path instead reads three numbers from the batch, and changes two rows and two event buffers. It rejects nothing: at any doubt it
+hands the instruction to the rules, and `PlainTransferFastPathTest` compares the two. Its price is that the conditions for settling are stated twice, and that a jar cannot use it.
+
+The second attempt had dropped the buffer for a gain of 30 ns. It gains more once execution itself is cheap, and it removes 400 allocated bytes for each instruction of any application.
+
+At a load average of 35 to 55, the ratio of medians to release 0.3.0 was then **0.96 with a million accounts and 1.04 with 10,000** ([figures](../docs/reference/ledger.md#cost)).
+The mix is unchanged: 2,118 to 2,307 ns before and 2,075 to 2,233 after, with default inlining. **With a replica's options it took 2,537 before and 2,657 to 2,977 after, which misses its goal of 2,500** on this busy machine.
+The example took 4.9 to 7.7 µs with those options, and up to 8.6 µs in the round that includes compilation.

@@ -25,3 +25,16 @@ At 12,000/s on one core, the backlog of the cold start peaked at 11.5 s before, 
 **Wrong guess.** Shedding early made it far worse: callers repeat each refused request every second, and each attempt costs both sides an upload. A request that waits as one array costs nothing.
 
 **Cost.** A gateway saves at most 32,000 payments in each round trip of the log, and its heap may grow to 2 GB sooner. HTTP has the same limit and was not measured. Files of pacs.008 keep their own limits.
+
+## What remains is a limit
+
+Clearing a pause of T at a load L and a capacity C takes at least T × L / (C − L). The runs above had no spare capacity: the first offered more than the gateway could save, and the second filled the replicas' cores.
+With three cores for the replicas and the load, and one for the gateway, a pause of 2.5 s gave these figures, in one run each on a busy machine:
+
+| Rate | The core's use before | Bound, if C is the rate at 100% | Measured | Repeated requests |
+|---|---|---|---|---|
+| 12,000/s | 55% | 3.1 s | 4 s | 0 |
+| 18,000/s | 68% | 5.3 s | 10 s | 0 |
+
+At 18,000/s the core was full throughout, and saved about 22,500/s against an extrapolated 26,500/s. So a backlog still costs up to 15% of the capacity, which was not traced, but it no longer feeds itself.
+No gateway could clear this one in 5 s, so there is no test that a fix would make pass. The docs state it as a rule for sizing.
