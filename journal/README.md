@@ -53,6 +53,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [The first seconds of a fault](fault-onset.md)
 - [Runs on 120 machines during the redesign](fault-runs.md)
 - [What tier 2 and a view change add to a fault](faults-in-tier-2.md)
+- [The last seconds of a failover](failover-tails.md)
 - [Freshness, absence and tokens before the send](freshness.md)
 - [Gateway](gateway.md)
 - [Every instruction through the gateway](gateway-instructions.md)

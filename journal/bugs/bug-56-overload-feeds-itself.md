@@ -85,4 +85,4 @@ That is within the variation between builds, so no gain is proven, and other see
 
 A view's first burst after a light load waits a few round trips for its vote window. When the load and delaying liars start together, the worst member's p99 is
 2.6 to 4.1 s instead of 1.5 to 2.4 s (28 members, six seeds). A busy leader of tier 2 adds up to 0.1 s to a commit.
-Nothing was measured on real processes, so the [overloads of disks and links](../../docs/reference/fault-results.md#overload) may still miss their targets.
+Nothing was measured on real processes, so the [overloads of disks and links](../fault-runs.md#overload-on-an-earlier-build) may still miss their targets.

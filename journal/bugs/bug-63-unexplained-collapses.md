@@ -45,7 +45,7 @@ Stopping while votes are late, and charging each batch's votes to the vote windo
 | Observation | Finding |
 |---|---|
 | 8 replicas fell from 120,000/s to 33,000/s | No collapse of the protocol was reproduced. At 48 MB/s, eight replicas with four cores have a p99 of 0.7 s. With half a core they save 15.7 and 11.2 MB/s, which is 39,000 and 28,000/s, with no leader change and at most 3% duplicates. That fits starvation by other work, as does that run's send lag of 6.7 s. It does not explain its 18 GB on disk, which predates the present flow control |
-| Resident memory kept rising in overload | Not examined: the simulator has no resident memory. In the later [runs at five times the capacity](../../docs/reference/fault-results.md#overload) no replica exceeded 1.7 GiB, but they lasted 45 s |
+| Resident memory kept rising in overload | Not examined: the simulator has no resident memory. In the later [runs at five times the capacity](../fault-runs.md#overload-on-an-earlier-build) no replica exceeded 1.7 GiB, but they lasted 45 s |
 | A p99 of 5.4 s as the first archive copies ended | Not examined again. [Three alternating runs](../archive-and-audit.md) had not repeated it, and the machine had a load average near 60 |
 
 ## The margin that remains

@@ -41,7 +41,7 @@ for censoring entry replicas `SubmitFailoverTest.threeCensoringReplicasCostLessT
 
 ## What remains at `e5797f3b`
 
-[Lying hubs](../lying-hubs.md) and [throttled lane leaders](../throttled-lane-leaders.md) were two further causes. [Three lies](../../docs/reference/fault-results.md#the-worst-honest-member) still cost an honest member
+[Lying hubs](../lying-hubs.md) and [throttled lane leaders](../throttled-lane-leaders.md) were two further causes. [Three lies](../fault-runs.md#the-worst-honest-member) still cost an honest member
 over 3 s. In simulations of 120 members, on that build and those just before it, the time goes to routing and to tier 2:
 
 | Lie | Cause |
@@ -54,3 +54,7 @@ over 3 s. In simulations of 120 members, on that build and those just before it,
 
 At that commit, `LyingLeadersTest` with censors takes 5.3 s instead of at most 5, and 4.5 s before the changes to repair. The slowest stream is hedged from one censoring lane to a second and back,
 waits there for a second lying leader, and only then reaches an honest one.
+
+## What remains at `a2651b43`
+
+Bugs 820 to 823 were four further causes. [The last seconds of a failover](../failover-tails.md) has their gains, and the causes of what is still missed.
