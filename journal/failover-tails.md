@@ -64,12 +64,12 @@ that span epochs would remove that, and they were not built.
 ## Liars on 120 machines
 
 Commit `a2651b43` then ran every lie by `third:busiest`, on hosts that withheld 0.56 of a core from the median machine. Without a fault, p99 was 0.85 s. The [results](../docs/reference/fault-results.md#liars)
-were up to three times the simulator's. Every failure also cost 1.4 to 2.3 times as much as on the earlier, quiet hosts, and the normal p99 1.7 times. These runs therefore neither confirm nor refute the gains above.
+were up to four times the simulator's. Every failure also cost 1.4 to 2.3 times as much as on the earlier, quiet hosts, and the normal p99 1.7 times. These runs therefore neither confirm nor refute the gains above.
 The replicas log the cause of each timeout vote, which gives these sequences for tier 2. Times are in seconds from the lie's scheduled start.
 
 | `withhold_data` | Leader | Replaced for | `twin` | Leader | Replaced for |
 |---|---|---|---|---|---|
-| Until 2.1 | Liar | Silence, a late commit | Until 0.8 | Liar | Its twin's resignation |
+| Until 2.1 | Liar | Silence, a late commit | Until 0.8 | Liar | Resignation |
 | 2.1 | Liar | A late commit | 0.8 | Liar, against an honest candidate | A late commit |
 | 3.1 | Liar | A late commit | 1.9 | Honest | A late commit |
 | 4.2 | Honest | A late commit | 2.9 | Liar, against an honest candidate | A late commit |
@@ -77,8 +77,8 @@ The replicas log the cause of each timeout vote, which gives these sequences for
 | 7.2 | Honest | The order deadline, of all lanes | 5.3 | Liar, against an honest candidate | Resignation, the order deadline |
 | 9.0 | Honest | Stayed | 7.1 | Honest | A late commit, the order deadline, at 10.4 |
 
-- **The liars held every odd round.** Those rounds go to the leader region. The selector takes each committee's first members after its leaders, and so had 25 of that region's 30 members under `twin`, and all 30 under four other lies.
-  Each deposed honest leader was thus followed by a liar, at a cost of 1.0 to 1.8 s. A twin's claim reached exactly half of the honest members, so neither it nor the honest rival had a quorum.
+- **The liars held all odd rounds but one.** Those rounds go to the leader region. The selector takes each committee's first members after its leaders, and so had 25 of that region's 30 members under `twin`, and all 30 under three other lies.
+  A deposed honest leader was thus usually followed by a liar, at a cost of 1.0 to 1.8 s. A twin's claim reached exactly half of the honest members, so neither it nor the honest rival had a quorum.
 - **Honest leaders did not outlast the backlog.** With 36 liars, a quorum of 80 needs all but four of the 84 honest replicas, each of which must first fetch what the stall has left. Five honest leaders lasted
   1.0 to 3.3 s. We infer that the slowest hosts delayed their quorums; the logs do not show which votes were late. The timer's backoff starts only at the fifth failed round.
 - **Under `withhold_data` the hosts disagreed on who lied,** because lane leaders changed while they resolved the selector. They chose nine different sets, and 37 replicas lied, which is within the bound.
