@@ -24,6 +24,8 @@ public record EngineConfig(
   /** A hub serves about this many members, and so divides the leader's fan-out time. */
   private static final int HUB_FAN_OUT_DIVISOR = 16;
 
+  private static final int MAX_RETRANSMISSION_EXPONENT = 2;
+
   /** Returns whether the leader is too slow to address every validator in each interval. */
   public boolean usesHubs() {
     return isTopLayer() && getFanOutMs() > proposalIntervalMs / 2;
@@ -116,11 +118,11 @@ public record EngineConfig(
 
   /**
    * Returns how long the leader waits for a vote before it repeats a proposal that it has repeated
-   * {@code retransmissionCount} times.
+   * {@code retransmissionCount} times. A repeat bypasses the hubs, and so delays the votes too.
    */
   long computeRetransmissionMs(int retransmissionCount) {
     return usesHubs()
-        ? timing.computeHubRetransmissionMs(retransmissionCount, validators.getSize())
+        ? (long) timing.hubTimeoutMs() << Math.min(retransmissionCount, MAX_RETRANSMISSION_EXPONENT)
         : baseTimeoutMs() / 2;
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -214,6 +215,7 @@ class HubTest {
   void theLeadersMessagesInAStallDoNotGrowWithTheLaneCount() {
     Cluster cluster = startManyLanes(message -> message);
     List<Integer> reminderSenders = new ArrayList<>();
+    List<Long> repeatedHeights = new ArrayList<>();
     List<Machine> paused =
         cluster.getMachines().stream()
             .filter(machine -> machine.getMember() % 5 < 2 && machine.getMember() != leader)
@@ -228,6 +230,9 @@ class HubTest {
             if (message instanceof PeerMessage.LaneCommit
                 && List.copyOf(members).equals(List.of(leader))) {
               reminderSenders.add(machine.getMember());
+            } else if (message instanceof PeerMessage.Agreement(EngineMessage.Propose propose)
+                && propose.getEngine().isTopLayer()) {
+              repeatedHeights.add(propose.proposal().getHeight());
             }
           }
         });
@@ -235,6 +240,7 @@ class HubTest {
     cluster.getScheduler().runFor(2L * cluster.getEpoch(0).getTiming().orderReminderMs());
 
     assertThat(reminderSenders.size()).isBetween(1, 4 * MEMBER_COUNT);
+    assertThat(Collections.frequency(repeatedHeights, repeatedHeights.getFirst())).isLessThan(4);
     paused.forEach(machine -> machine.setPaused(false));
     new ProgressResumes(cluster).waitUntilSaved();
   }

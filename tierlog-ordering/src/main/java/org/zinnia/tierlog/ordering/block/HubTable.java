@@ -21,9 +21,9 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  * The hubs through which one leader of tier 2 reaches the other replicas.
  *
  * <p>The leader cannot tell a lying hub from a lying member, so it blames nobody. A member that had
- * to bypass its hub is served directly: until the next reset, or for a growing time if many are. A
- * hub that is silent, or that most of its group bypasses, is dropped. A new hub can delay a block,
- * so each takes longer to be appointed.
+ * to bypass its hub is served directly for a while, and for longer each time. A hub that is silent,
+ * or that most of its group bypasses, is dropped. A new hub can delay a block, so each takes longer
+ * to be appointed.
  */
 final class HubTable {
   static final int NO_HUB = -1;
@@ -33,12 +33,6 @@ final class HubTable {
 
   /** A member's first bypass of a hub lasts this many block timeouts. */
   private static final int FIRST_BYPASS_TIMEOUTS = 4;
-
-  /**
-   * Members return early only while more than this many bypass their hubs. A leader can address
-   * that many directly, and each return to a lying hub delays a block.
-   */
-  private static final int MAX_TOLERATED_BYPASS_COUNT = 100;
 
   private static final int BACKOFF_FACTOR = 4;
 
@@ -109,11 +103,6 @@ final class HubTable {
     long nowMs = clock.getNowMs();
     boolean isResetDue =
         nextReset.restartIfExpired((long) RESET_INTERVAL_TIMEOUTS * timing.blockTimeoutMs());
-    int bypassCount =
-        groups.stream()
-            .filter(group -> group.hub != NO_HUB)
-            .mapToInt(group -> group.bypassingMembers.size())
-            .sum();
     for (Group group : groups) {
       if (isResetDue) {
         group.backoffMs = timing.hubTimeoutMs();
@@ -126,7 +115,7 @@ final class HubTable {
         dropHub(group);
       } else if (isResetDue) {
         clearBypasses(group);
-      } else if (bypassCount > MAX_TOLERATED_BYPASS_COUNT) {
+      } else {
         endExpiredBypasses(group);
       }
       group.routedMembers.clear();

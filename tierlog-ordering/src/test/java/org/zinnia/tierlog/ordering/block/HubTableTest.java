@@ -2,10 +2,9 @@ package org.zinnia.tierlog.ordering.block;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -37,35 +36,32 @@ class HubTableTest {
   }
 
   /** Bug 800: on noisy machines, a quarter of the members came to be served directly. */
-  @ParameterizedTest
-  @CsvSource({"2, 24", "7, 20"})
-  void manyMembersReturnToTheirHubsAndLaterAfterEachFurtherBypass(
-      int bypassesPerGroup, int expectedDirectTimeoutCount) {
-    LaneFixture fixture = new LaneFixture(new SigningCluster(290, 1), RecoveryMarker.NONE);
+  @Test
+  void aMemberReturnsToItsHubAndLaterAfterEachFurtherBypass() {
+    LaneFixture fixture = new LaneFixture(new SigningCluster(17, 1), RecoveryMarker.NONE);
     Epoch epoch = fixture.start.epoch();
     HubTable hubs = new HubTable(0, fixture.clock, fixture.random, epoch, _ -> false);
     epoch.getValidators().getMembers().forEach(hubs::onBypass);
     hubs.onProposal();
-    List<Integer> members =
-        hubs.listRoutes().stream()
-            .flatMap(route -> route.members().stream().limit(bypassesPerGroup))
-            .toList();
-    int directTimeoutCount = 0;
+    int member = hubs.listRoutes().getFirst().members().getFirst();
+    List<Integer> directTimeouts = new ArrayList<>();
 
     for (int timeout = 1; timeout <= 24; timeout++) {
       fixture.clock.setTime((long) timeout * epoch.getTiming().blockTimeoutMs(), 0);
       epoch.getValidators().getMembers().forEach(hubs::onReport);
       if (timeout == 1 || timeout == 7) {
-        members.forEach(hubs::onBypass);
+        hubs.onBypass(member);
       }
       hubs.onProposal();
       if (timeout == 5) {
-        // These answers to an earlier, direct proposal do not count.
-        members.forEach(hubs::onBypass);
+        // This answer to an earlier, direct proposal does not count.
+        hubs.onBypass(member);
       }
-      directTimeoutCount += hubs.listRoutes().getLast().members().containsAll(members) ? 1 : 0;
+      if (hubs.listRoutes().getLast().members().contains(member)) {
+        directTimeouts.add(timeout);
+      }
     }
 
-    assertThat(directTimeoutCount).isEqualTo(expectedDirectTimeoutCount);
+    assertThat(directTimeouts).hasSize(4 + 16).doesNotContain(5, 6, 23, 24);
   }
 }

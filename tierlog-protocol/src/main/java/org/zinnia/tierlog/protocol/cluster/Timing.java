@@ -100,18 +100,6 @@ public record Timing(
         orderDeadlineMs, blockTimeoutMs + 2 * Parameters.computeFanOutMs(validatorCount));
   }
 
-  /**
-   * Returns how long a leader with hubs waits after {@code retransmissionCount} repeats of a
-   * proposal. A repeat addresses everyone directly, so the wait doubles until it covers the fan-out
-   * time. A longer one would delay the votes that lying hubs drop.
-   */
-  public long computeHubRetransmissionMs(int retransmissionCount, int validatorCount) {
-    return Math.clamp(
-        Parameters.computeFanOutMs(validatorCount),
-        hubTimeoutMs,
-        (long) hubTimeoutMs << Math.min(retransmissionCount, Byte.SIZE));
-  }
-
   /** Returns for how long a better-placed validator must have voted before it takes the lead. */
   public long computeTransferDelayMs() {
     return 12L * blockTimeoutMs;

@@ -3,7 +3,6 @@ package org.zinnia.tierlog.protocol.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,14 +49,5 @@ class TimingTest {
 
     assertThat(timing.computeOrderDeadlineMs(120)).isEqualTo(timing.orderDeadlineMs());
     assertThat(timing.computeOrderDeadlineMs(992)).isEqualTo(2735);
-  }
-
-  @Example
-  void repeatedProposalsBackOffOnlyUpToTheFanOutTime() {
-    Timing timing = Timing.derive(Parameters.derive(154, 2, 40).scaleForMembers(992));
-
-    assertThat(IntStream.range(0, 4).mapToLong(n -> timing.computeHubRetransmissionMs(n, 992)))
-        .containsExactly(271L, 542L, 942L, 942L);
-    assertThat(timing.computeHubRetransmissionMs(3, 120)).isEqualTo(timing.hubTimeoutMs());
   }
 }
