@@ -161,6 +161,24 @@ The changes were simulated only together, each case once:
 | The same cluster without that fault. 8% of the machines have 60 MB/s, and pause for up to 0.9 s about every 1.2 s | The p99 is 1.2 to 1.7 s in each second. Tier 2 keeps its leader, which sends a block directly to 40 to 210 members. Four lanes change theirs. The old code was not run |
 | `--members 120 --committees 12 --load-mb-s 16 --capacity-mb-s 100 --fault overload_2x`, in case the leader's early fetches feed an overload | A goodput of 30 MB/s against 31 before, and 10% of duplicates in both |
 
+## What the fixes cost against liars
+
+They made a withholding third about 0.2 s more expensive. These are the worst second's p99 in ms of
+`simulate load --members 120 --committees 6 --load-mb-s 12 --warm-up-s 3 --duration-s 12 --recovery-s 0 --fault withhold_data:even`:
+
+| Build | Seed 1 | 2 | 3 | 4 | Mean |
+|---|---|---|---|---|---|
+| Before the fixes | 1,469 | 1,361 | 1,592 | 1,959 | 1,595 |
+| With them | 1,889 | 1,443 | 1,903 | 2,023 | 1,815 |
+| `bbc26c39`, with other changes too | 1,760 | 1,548 | 1,979 | 2,245 | 1,883 |
+| That, with no backoff beyond the fan-out time, and early returns only above 100 direct members | 2,018 | 1,365 | 1,618 | 2,137 | 1,785 |
+
+The last row is the commit "Try the proposal backoff and early hub returns only at large sizes". It was reverted, because its gain is within the spread of the seeds. The probe of a single
+lane is the other suspect, and was not measured alone. On seed 1, `claim_hubs` went from 1,429 to 1,338 and `censor` from 2,281 to 1,789 between the first and third rows.
+
+On 120 machines at `a2651b43`, the same lie cost a p99 of 7.2 s, against 2.0 s in an earlier run. Tier 2 replaced six leaders in 7 s. Four were liars. Of the two correct ones, one had a late commit
+and one missed the order deadline, as the logged causes show. The backoff and the single probe may have contributed to those two, which is not proven.
+
 ## The second cluster
 
 Commit `66730b53` ran on 248 such VMs, with `round_trip_ms` 251 instead of 154, because round trips between the first cluster's protocol threads had been about 300 ms.
