@@ -202,3 +202,13 @@ That lengthens every timeout, so the gains below belong to the fixes and to that
 
 One cost grows with the lanes on every replica. A voter took 26 ms to verify a block's 40 lane certificates, on its protocol thread, and the leader 35 to 56 ms to build a block.
 Fewer and larger committees would reduce that, and were not tried.
+
+## The logged causes on 300 machines
+
+At `0f416dd6`, with default parameters, two correct leaders of tier 2 were replaced without any fault. Both had missed the order deadline for a single lane, which 250 and 297 replicas named within one second.
+
+- One was at 400,000/s, where the median replica used 1.6 cores and p99 was 5.8 s. It was not traced further.
+- The other was at the start of an epoch, 1.5 s after the boundary, while the load rose to 120,000/s. That leader had sent no probe, so it probably lacked the batch itself. It had sent 88 requests for batches, and three other replicas 1 to 5.
+
+The second case supports the explanation of the first stall above, and shows that an earlier fetch is not always enough. Why those fetches were slow is unknown; new connections after the boundary are a guess.
+Each replacement ended after one view change. **Not fixed.** Having each lane's leader push its batches to tier 2's leader would remove the dependence on one relay parent, and was not tried.
