@@ -342,3 +342,76 @@ guide other than its `sudo` and upgrade steps worked as written. Config, genesis
 hosts and network files were accepted with CRLF and a byte order mark, and all but the descriptor were also tried with blank rows.
 
 Not checked: membership changes under load, upgrades, the gateway's gRPC API under faults, archives, and high load.
+
+## Repeat on the final build of 0.4.0, `052adba3`
+
+A model that wrote none of the product extended the recorder and the checker, which are not in the repository, to pruning, observers, an application and hubs.
+The checker executes the log with its own ledger. It compares that with every answer that clients got, and with the disks of the honest replicas.
+
+**No answer was wrong, and nothing was lost or paid twice.** One rule of the checker was [corrected](#corrections-of-the-checker) after this run. `./tierlog demo` passed on the same commit.
+
+### Conditions and counts
+
+All replicas were real processes on one 32-vCPU AMD EPYC guest, without emulated delay or the optimising compiler. Other work shared it, with a load average of about 70.
+The first three labs ran side by side on eight cores each, at 300 instructions/s of 0 B to 1 MiB, with two gateways. The last had all cores, 200/s, one gateway, and the timeouts of a 400 ms round trip.
+
+The liars were the leaders at the start. In the first, third and fourth labs, the liars' own logs had to show the required lies, and honest leaders were paused if they did not yet.
+
+| | Ledger | Pruning and observers | Application | Hubs |
+|---|---|---|---|---|
+| Replicas; committees; liars | 8; 2; 2 | 7, an observer and a standby; 1; 1 | 7; 1; 1 | 104; 4; 22 |
+| Lies that the liars logged | Conflicting blocks and batches, censored bundles and lanes, invalid batches, withheld data, false replies | Censored bundles and lanes, false replies | Conflicting blocks, floods, false timeout votes, false replies | Conflicting blocks and batches, censored bundles and lanes, withheld data, false replies |
+| Faults of replicas | 15: crashes, pauses, partitions, hung and damaged disks | 11, and an observer's wiped disk and two promotions | 11, with power cuts and a wiped disk | A pause of 6, a power cut of 3, 2 wiped disks, an even split |
+| Faults of gateways | 4 | 4, with a wiped disk | 3 | None |
+| Log entries | 45,774 | 49,700 | 43,655 | 16,257 |
+| Receipts; proven conflicts | 44,479; 2,826 | 47,800; 3,135 | 42,534; 2,273 | 16,179; 1,237 |
+| Pages; look-ups | 3,134; 5,574 | 3,783; 5,023 | 2,162; 4,294 | 619; 1,145 |
+| Idempotency keys, each sent again at the end | 1,521 | 2,093 | 1,328 | 186 |
+| Disks compared; audited | 6; 6 | 6; 8 | 6; 6 | 27; 9 |
+| Longest wait for a receipt after healing | 2.0 s | 0.3 s | 1.7 s | 4.1 s |
+| Doctored records, all detected | 23 | 23 | 21 | 23 |
+
+A doctored record has one altered answer, swapped or lost log entries, a shortened disk, or a repeated payment. In the last lab, a quarter of the replicas sent 5,102 reports as hubs.
+
+| Promise | What the checker requires |
+|---|---|
+| P1, one index, order | Each receipt's index has its identifier and bytes. Streams have no gaps, a submission is ordered after everything saved before it, and two writers never both win one identifier |
+| P2 | One checkpoint at each height. The disks equal the log that a client read, and all audits pass with one root |
+| P3 | No read is below its client's floor, a follower has no gap, and a new client covers everything saved before it, also at an observer |
+| P4 | Every submission is answered. The waits above count from when the lab reports that the last fault of a round has ended |
+| Certified state | Outcomes, balances, blocks' times, statements and feeds equal the checker's replay. Under the jar, so do rows and events, including the rollback of a rejection |
+| One payment for each key | No key is in the log twice, each status and index agrees with the log, and a refused payment is absent |
+| Retention | Whatever is called pruned is a period old: 45 s, in 1,299 answers. Pruned keys still get their original index |
+| Offline receipts | 568 receipts with outcomes verify from the genesis |
+
+### Earlier runs
+
+The first three labs also ran on `cdcb553b`, the first two on `a2651b43`, and the last on `cf4fe5c1`. None gave a wrong answer. A first run with 104 replicas reached its time limit, and has no verdict.
+
+**P4 was missed twice on `a2651b43`,** when each lab shared four saturated cores with a build. A member whose own replica lied waited 9.1 s after a power cut of four of eight replicas.
+In the other lab, a round with a crash of all replicas ended in a wait of 6.2 s. Neither was traced. The final run drew other faults in its first lab, so it does not show that the first miss is gone.
+
+### Corrections of the checker
+
+Both were made after the rule had reported a violation, and nobody else has checked them.
+
+| Correction | Reason |
+|---|---|
+| A site that has just become the standby may refuse a token for the voting site | The client had not yet seen the promotion. It moved to another replica |
+| A horizon may be at index 0, if the first instruction is a period old | In the final run, one read needed the empty blocks before the first instruction, which was 48 s old. Only a search by time can. The same record was checked again, and the lab was not repeated |
+
+### The upgrade from 0.3.0
+
+Four replicas and two gateways of `2df30fc` were upgraded to `cdcb553b`, and again to `a95e2e65`, from the tarballs and by the changelog's steps, at 300 instructions/s on four cores.
+One old gateway was paused across the switch, and resumed beside a new one. Of 42,922 and 34,580 receipts none was lost, and of 1,595 and 1,640 keys none was paid twice.
+Receipts resumed 7.5 and 5.2 s after `governance submit` had returned.
+
+| Finding | Result |
+|---|---|
+| `governance propose` of 0.4.0 fails against replicas of 0.3.0, and blamed a stopped cluster | The message and the guide now say to use the running release's command |
+| A gateway of 0.3.0 can answer 200 on `/v1/status` after the switch, while its payments time out | The guide says not to wait for an alert |
+
+### Not covered
+
+This check has no recovery plan, membership change, key rotation, archive, jar upgrade, reservation or linked transfer. It does not use the gateway's gRPC, TLS or ISO 20022 interfaces,
+and does not reach the cutoff of dated keys. It says nothing about throughput or latency under high load. The [reproductions](reproductions-after-redesign.md) cover some of these on earlier commits.
