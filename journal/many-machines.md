@@ -8,16 +8,16 @@ One machine cannot carry 120,000 instructions a second among enough replicas to 
 2. Which rows of the fault table hold there, and does the simulator predict them?
 3. Do 1,000 members start, and carry the load?
 
-Every figure below is from one run, with real delays and loss. The replicas' logs were not compared.
+Every figure below is from one run, with real delays and loss. The replicas' logs were not compared, except where the last section says so.
 
 ## 120 members
 
 Two sets of 120 four-core machines carried 120,000/s in 12 lanes, and saved every instruction. On the first, p50 fell from 459 ms for `2df30fc` to 375 ms, the median
-second's p99 from 604 to 494 ms, and a replica's CPU **rose** from 1.04 to 1.26 cores. Only the new build had the ahead-of-time cache. In a profile of one
-replica, the compilers still took 0.25 core after 26 s of load.
+second's p99 from 604 to 494 ms, and a replica's CPU **rose** from 1.04 to 1.26 cores. Only the new build had the ahead-of-time cache. We first blamed
+the compilers, but [had misread the profile](replica-cpu.md).
 
 The mean was 64 and 36 ms for a lane's two rounds, 31 ms of waiting for a block, 7 ms to build it, and 72 and 86 ms for tier 2's rounds. At 400,000/s every round doubled, and
-the round trip to a peer rose by 20 to 35 ms. That was not traced.
+the round trip to a peer rose by 20 to 35 ms. The [machines were short of CPU](replica-cpu.md).
 
 | Worst second's p99, s | `2df30fc`, on other machines | `691023c9` | `ee75413c` | Simulated, near `ee75413c` |
 |---|---|---|---|---|
@@ -52,3 +52,25 @@ At 120,000/s only 14% of the instructions had a receipt 20 s after the load had 
 5. Do 992 members carry the load once bug 800 is fixed?
 6. On 300 machines, what are latency and CPU against `2df30fc`, and the costs of a paused third and of an epoch change?
 7. On 120 machines, which fault rows hold now, what does each kind of lie cost, and do the stored logs agree?
+
+## Answers
+
+The tables are in [performance](../docs/performance.md) and [fault results](../docs/reference/fault-results.md).
+
+4. **Yes, by 1.4 times** from 40,000/s on, in single seconds that are about 150 ms slower. That fits a retransmission, but no packet was traced. All eight stored logs had one digest in both runs.
+5. **No.** They no longer collapse, but saturate between 35,000 and 80,000/s. Round trips between replicas then reach seconds, so we suspect the machines or their tunnels.
+6. The median second's p50 fell from 502 to 441 ms, and its p99 only from 631 to 597 ms (0.95 times). CPU rose 1.21 times. Against 120 machines, a lane's rounds take 24 ms longer,
+   and tier 2's 23 ms. The four rounds take 302 ms in all, so a p99 of 500 ms probably needs the overlap of the tiers, which was not built.
+   At 400,000/s, directly after the paused third, a lane's first round took 321 ms, and its certificate waited 392 ms for a block. The stored logs agreed in the first 1.6 million instructions of those replicas that were read that far.
+7. **Hardly any row holds on busy hosts.** With a third absent, each round needs every remaining replica, and the worst host withheld 2.5 of four cores. The logged cause of most unplanned changes in tier 2 is "a commit is late".
+   We repeated the schedule to tell that from a regression, and drew busy hosts again. Two rules of [bug 800](bugs/bug-800-collapse-at-1000-members.md) remain suspects: the backoff of repeated proposals, and the early return to hubs.
+   They stay, because limiting them (`d97fdd00`) gained no more than the noise in the simulator, and 300 quiet machines deposed no correct leader of tier 2 with them during a paused third.
+
+The baseline `f566d86` was not run on these machines; [its entry](baseline.md) has its figures.
+
+### What went wrong in these runs
+
+- The replicas' logs and metrics of the 992 members exceeded the size limit of their collection, and were lost. That run's limit is therefore not traced.
+- In four runs one generator had not connected by its start time, which was 10 to 16 s away. That was not traced. Its share of the load is missing.
+- The script's timeout cut off the run with a packed third of liars, and its leftover data directories stopped the next one, on the global network.
+  Only `2df30fc` ran there, with a p99 of 1.62 s on busy hosts, so no pair on one set of machines exists.
