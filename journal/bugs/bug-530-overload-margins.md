@@ -70,4 +70,4 @@ Each cell is one simulated run on `cdcb553b` with the changes named, as goodput 
 | A vote window 15% or 30% larger | 16.4 and 13.9 MB/s at twice the capacity, and 15.6 with seed 6. That is noise, and keeping the first would only have picked a lucky run |
 | No shortened request timeouts in an overload | 16.5, 16.5 and 15.1 MB/s with seeds 2, 3 and 6. No gain, and a forged overload notice would have helped withholding relays |
 
-[Stress results](../../docs/reference/stress.md#results) has the figures of real processes.
+[Stress results](../../docs/reference/stress.md#results) has the figures of real processes. They still show an occasional deposed leader or moved client, which was not traced.
