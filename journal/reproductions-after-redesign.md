@@ -38,7 +38,7 @@ Most of these write gigabytes. The first tester ran them side by side, which fil
 | Held with segments of 64 MiB instead of 1 GiB, since it needed 10.5 GB | `lost_archive` |
 | Held with `tierlog migrate`, which the changelog now requires | `released_large_batch_rejected` |
 | **Failed in one of three runs** | `second_restore_reads_replaced_segment` |
-| **No verdict.** It needs 32 idle cores | `outage_recovery_time`. [Fault results](../docs/reference/fault-results.md) has the same faults on real machines |
+| **Still fails (bug 72),** on 32 idle cores at `09f0861d`: 2.9 s after the split, but 7.1 s after the power cut | `outage_recovery_time`. [Fault results](../docs/reference/fault-results.md) has the same faults on real machines |
 
 No third tester has checked those two adaptations.
 
