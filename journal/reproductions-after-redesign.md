@@ -46,6 +46,12 @@ The failed run had the most contended cores. The replica noticed the replaced se
 It then restored the blocks, and its audit passed, so nothing was lost or answered wrongly. `DamageIsolator` reopens the store by design if the hole holds a record that the replica starts from, or a block that is not yet executed.
 Which of these applied is not traced. The guess was a snapshot that had been installed into that segment. The third run kept the replica down for 60 s more to force one, but logged none.
 
+## After the fix of bug 136
+
+Ten scripts on recovery plans, backups and empty disks ran again on the code of `09f0861d`. Seven held, among them `second_restore_reads_replaced_segment`.
+Three end **without a verdict**, because they wait for replicas to copy a stalled log, which now [needs a plan](copying-after-a-plan.md): `backup_without_marks_is_trusted`,
+`recovery_plan_ignores_restoring_replica` and `snapshot_voids_recovery_plan`. They have not been adapted.
+
 ## Review of the adaptations and replacements
 
 | Script | As strict as the original? |
