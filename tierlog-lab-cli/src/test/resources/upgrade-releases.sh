@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Founds a cluster with release 0.2.0 in the working directory, and follows the staged upgrades to
-# release 0.3.0 and to the new build. That must read the data of both releases, give their answers
-# and replay their gateways' payments. Usage: upgrade-releases.sh CHECKOUT NEW_BUILD
+# releases 0.3.0 and 0.4.0 and to the new build. That must read the data of each release, give their
+# answers and replay their gateways' payments. Usage: upgrade-releases.sh CHECKOUT NEW_BUILD
 set -euxo pipefail
 
 readonly CHECKOUT=$1 NEW_BUILD=$2
-declare -Ar RELEASE_COMMITS=([0.2.0]=fff5327 [0.3.0]=2df30fc)
+declare -Ar RELEASE_COMMITS=([0.2.0]=fff5327 [0.3.0]=2df30fc [0.4.0]=45cf79e3)
 # Concurrent builds on one machine use different addresses.
 readonly HOST=127.96.$((RANDOM % 256)).$((1 + RANDOM % 254))
 readonly GATEWAY=$HOST:29530
@@ -18,6 +18,11 @@ build_release() {
   git -C "$CHECKOUT" archive "${RELEASE_COMMITS[$1]}" | tar --extract --directory "$1"
   ln --symbolic ../tierlog "$1/bin/tierlog"
   "$1/tierlog" --version
+}
+
+wait_for_build() {
+  wait "${pids[build-$1]}"
+  unset "pids[build-$1]"
 }
 
 fetch_url() {
@@ -130,8 +135,10 @@ upgrade_replicas() {
   for member in 0 1 2 3; do fetch_url "$HOST:2952$member/readyz"; done
 }
 
-build_release 0.3.0 &>build-0.3.0.log &
-pids[build]=$!
+for release in 0.3.0 0.4.0; do
+  build_release $release &>build-$release.log &
+  pids[build-$release]=$!
+done
 build_release 0.2.0
 tierlog=$PWD/0.2.0/tierlog
 
@@ -173,23 +180,31 @@ start_gateway
 write_release_data 0.2.0
 
 # Release 0.3.0 upgrades gateways first.
-wait "${pids[build]}"
-unset "pids[build]"
+wait_for_build 0.3.0
 tierlog=$PWD/0.3.0/tierlog
 stop_process TERM gateway
 start_gateway
 upgrade_replicas 3 "$PWD/0.3.0"
 write_release_data 0.3.0
 
-# The new build upgrades replicas first. The members' commands are still those of 0.3.0.
-upgrade_replicas 4 "$NEW_BUILD"
+# Later releases upgrade replicas first, with the commands of the running release.
+wait_for_build 0.4.0
+upgrade_replicas 4 "$PWD/0.4.0"
+tierlog=$PWD/0.4.0/tierlog
+stop_process TERM gateway
+start_gateway
+write_release_data 0.4.0
+
+upgrade_replicas 5 "$NEW_BUILD"
 tierlog=$NEW_BUILD/bin/tierlog
 stop_process TERM gateway
 start_gateway
 run_client 1 submit --from 1:0 --to 2:0 --amount 5 --wait-outcome
-check_gateway_retries 0.2.0 0.3.0
-send_gateway_payments 0.4.0 >payments-0.4.0
-for release in 0.2.0 0.3.0; do print_answers $release 2 | diff answers-$release -; done
+check_gateway_retries "${!RELEASE_COMMITS[@]}"
+send_gateway_payments new >payments-new
+for release in "${!RELEASE_COMMITS[@]}"; do
+  print_answers "$release" 2 | diff "answers-$release" -
+done
 
 for process in gateway 0 1 2 3; do stop_process KILL $process; done
 print_audit "$tierlog"
@@ -200,5 +215,5 @@ rm -r gateway
 start_replicas 0 1 2 3
 start_gateway
 run_client 1 submit --from 1:0 --to 2:0 --amount 6 --wait-outcome
-check_gateway_retries 0.2.0 0.3.0 0.4.0
-print_answers 0.3.0 0 | diff answers-0.3.0 -
+check_gateway_retries "${!RELEASE_COMMITS[@]}" new
+for release in 0.3.0 0.4.0; do print_answers $release 0 | diff answers-$release -; done

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Builds releases 0.2.0 and 0.3.0 from the repository's history, and upgrades a running cluster and
- * its gateway through both to this build.
+ * Builds releases 0.2.0 to 0.4.0 from the repository's history, and upgrades a running cluster and
+ * its gateway through each to this build.
  */
 class ReleasedUpgradeTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -48,7 +48,7 @@ public final class ProtocolVersion {
   public static final int LOCK_REPLIES = 4;
 
   /** The highest version that this build runs, and that of a cluster that it founds. */
-  public static final int LATEST = 4;
+  public static final int LATEST = 5;
 
   private ProtocolVersion() {}
 }
