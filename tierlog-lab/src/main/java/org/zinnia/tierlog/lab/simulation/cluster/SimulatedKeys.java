@@ -29,6 +29,12 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * generation, which is the number of the configuration that introduces it.
  */
 public final class SimulatedKeys {
+  /**
+   * The cluster id covers the version, and so decides what each seed runs. Version 5 has no rule
+   * that a replica applies.
+   */
+  private static final int SIMULATED_PROTOCOL_VERSION = 4;
+
   public static final Crypto CRYPTO = new Crypto(new FakeBlsScheme(), new FakeEd25519Scheme());
   static final int ACCOUNT_COUNT = 4;
   static final long OPENING_BALANCE = 1000;
@@ -120,7 +126,8 @@ public final class SimulatedKeys {
         spec.parameters(),
         IntStream.range(0, spec.memberCount())
             .mapToObj(member -> createMember(spec, member, 0))
-            .toList());
+            .toList(),
+        SIMULATED_PROTOCOL_VERSION);
   }
 
   /** Describes a member with the replica keys of {@code generation}, and its first client key. */
