@@ -703,7 +703,8 @@ components:
       description: |
         The key is a UUIDv7 from before the gateway's cutoff, or its history is pruned.
         This request has submitted nothing under
-        it, but an earlier one may have. Search the member's payments before you use a new key.
+        it, but an earlier one may have. Before you use a new key, search the member's statement lines for this one,
+        or `/v1/log` for an instruction of a jar. A search that meets pruned history proves nothing.
       content:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
@@ -935,10 +936,12 @@ components:
         index: { $ref: "#/components/schemas/Index" }
     LogEntry:
       type: object
+      description: It has an `idempotency_key` if a gateway of this gateway's member has ordered it for a caller.
       required: [index, id, instruction, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
         instruction: { type: string, format: byte }
         time: { $ref: "#/components/schemas/BlockTime" }
     FeedPayment:
@@ -976,11 +979,13 @@ components:
       type: object
       description: |
         See docs/reference/reconciliation.md. Only a line with the outcome `settled` has moved money. An expiry
-        has the index of the next instruction, and is returned once the log has that.
+        has the index of the next instruction, and is returned once the log has that. A line has an
+        `idempotency_key` if a gateway of the feed's member has ordered its instruction.
       required: [index, time, kind]
       properties:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
+        idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
         time: { $ref: "#/components/schemas/BlockTime" }
         kind:
           type: string

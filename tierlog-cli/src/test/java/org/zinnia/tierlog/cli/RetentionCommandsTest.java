@@ -269,6 +269,12 @@ class RetentionCommandsTest {
       assertThat(wiped.postPayment("invoice-1", 1)).isEqualTo(410);
       assertThat(wiped.sendGet("payments/invoice-1").statusCode()).isEqualTo(410);
       assertThat(wiped.postPayment(earlyKey, 2)).isEqualTo(410);
+      // Bug 1002: the search for a lost key must not end as if the key were absent.
+      for (String feed : List.of("members/0/statement-lines", "log")) {
+        assertThat(
+                wiped.sendGet(feed + "?end_index=" + client.refreshFloor().join().logSize()).body())
+            .containsAnyOf("\"status\":410", "\"idempotency_key\":\"invoice-1\"");
+      }
       assertThat(wiped.postMessage(TestGateway.createMessage("old", "1", "EUR")).statusCode())
           .isEqualTo(410);
       assertThat(wiped.postPayment(createDatedKey(), 4)).isEqualTo(201);

@@ -41,7 +41,7 @@ public final class ApiException extends RuntimeException {
         Kind.OUTCOME_UNKNOWN,
         "outcome unknown: the key "
             + key
-            + " is older than the gateway's retention, or the gateway has lost pruned keys, so it may have been paid; search the member's payments for it before you pay under a new key. If /v1/payment-states returns a new_key_prefix, new keys need it");
+            + " is older than the gateway's retention, or the gateway has lost pruned keys, so it may have been paid. Search /v1/members/{member}/statement-lines for it, or /v1/log for an instruction of a jar, from an index before its first request to the present. Pay under a new key only if that whole range is readable and lacks the key; if any of it is pruned, only your own records can decide. If /v1/payment-states returns a new_key_prefix, new keys need it");
   }
 
   /** Classifies what an operation has thrown, and logs it if it is a defect. */

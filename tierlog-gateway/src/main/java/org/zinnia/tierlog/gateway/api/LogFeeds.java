@@ -1,12 +1,16 @@
 package org.zinnia.tierlog.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.FeedLagMonitor;
@@ -19,6 +23,7 @@ import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
@@ -54,8 +59,21 @@ public final class LogFeeds {
     }
   }
 
-  /** A log entry, and the time of its block. */
-  public record FeedEntry(long index, InstructionId id, Bytes instruction, Instant time) {}
+  /**
+   * A log entry, and the time of its block.
+   *
+   * @param idempotencyKey null unless a gateway of this gateway's member has ordered it for a
+   *     caller
+   */
+  public record FeedEntry(
+      long index,
+      InstructionId id,
+      @Nullable String idempotencyKey,
+      Bytes instruction,
+      Instant time) {}
+
+  /** {@code idempotencyKey} is null unless a gateway of the feed's member has ordered the line. */
+  public record FeedLine(@JsonUnwrapped StatementLine line, @Nullable String idempotencyKey) {}
 
   /** Entries that are consecutive in the log. A feed resumes at {@code nextIndex}. */
   public record EntryPage(List<FeedEntry> entries, long nextIndex) {}
@@ -64,7 +82,7 @@ public final class LogFeeds {
   public record PaymentPage(List<FeedPayment> payments, long nextIndex) {}
 
   /** Like {@link PaymentPage}, for statement lines. */
-  public record LinePage(List<StatementLine> lines, long nextIndex) {}
+  public record LinePage(List<FeedLine> lines, long nextIndex) {}
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
@@ -138,7 +156,7 @@ public final class LogFeeds {
         firstIndex,
         endIndex,
         page -> {
-          List<StatementLine> lines = reader.readLines(page);
+          List<FeedLine> lines = addKeys(member, page, reader.readLines(page));
           termCheck.run();
           sink.accept(new LinePage(lines, page.nextIndex()));
         });
@@ -216,10 +234,28 @@ public final class LogFeeds {
           new FeedEntry(
               entry.index(),
               entry.id(),
+              findKey(identity.member(), entry),
               entry.instruction(),
               Instant.ofEpochMilli(block.timestampMs())));
     }
     return timedEntries;
+  }
+
+  private static List<FeedLine> addKeys(
+      int member, PaymentFeed.Page page, List<StatementLine> lines) {
+    Map<InstructionId, String> keys = new HashMap<>();
+    Stream.concat(
+            page.payments().stream().map(ExecutedPayment::entry),
+            page.otherEvents().stream().flatMap(event -> Stream.ofNullable(event.instruction())))
+        .forEach(entry -> keys.computeIfAbsent(entry.id(), _ -> findKey(member, entry)));
+    return lines.stream().map(line -> new FeedLine(line, keys.get(line.id()))).toList();
+  }
+
+  /** Each member has its own keys, so another member's equal key must not match a search. */
+  private static @Nullable String findKey(int member, LogEntry entry) {
+    return entry.id().member() == member
+        ? GatewayRecord.parse(entry.instruction()).map(GatewayRecord::findKey).orElse(null)
+        : null;
   }
 
   private <T> T awaitRead(CompletableFuture<T> read) {

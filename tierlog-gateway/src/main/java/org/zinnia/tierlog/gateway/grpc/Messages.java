@@ -137,6 +137,7 @@ final class Messages {
           .addEntriesBuilder()
           .setIndex(entry.index())
           .setId(entry.id().toString())
+          .setIdempotencyKey(Objects.requireNonNullElse(entry.idempotencyKey(), ""))
           .setTime(entry.time().toString())
           .setInstruction(wrapBytes(entry.instruction()));
     }
@@ -164,6 +165,7 @@ final class Messages {
         message.setExpiresAt(payment.expiresAt().toString());
       }
       if (payment.leg() != null && payment.currency() != null) {
+        message.setCurrency(payment.currency());
         response
             .getPaymentsBuilderList()
             .getLast()
@@ -176,12 +178,14 @@ final class Messages {
 
   static FollowStatementLinesResponse encodeLines(LogFeeds.LinePage page) {
     FollowStatementLinesResponse.Builder response = FollowStatementLinesResponse.newBuilder();
-    for (StatementLine line : page.lines()) {
+    for (LogFeeds.FeedLine feedLine : page.lines()) {
+      StatementLine line = feedLine.line();
       var message =
           response
               .addLinesBuilder()
               .setIndex(line.index())
               .setId(Objects.toString(line.id(), ""))
+              .setIdempotencyKey(Objects.requireNonNullElse(feedLine.idempotencyKey(), ""))
               .setTime(line.time().toString())
               .setKind(LineKind.valueOf("LINE_KIND_" + line.kind()))
               .setPayer(Objects.toString(line.payer(), ""))
