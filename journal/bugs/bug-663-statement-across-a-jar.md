@@ -6,4 +6,4 @@ after a return to the ledger it passed over every other change that the jar had 
 Nothing certified says how a jar has changed a balance, so such a statement is now refused. A jar's hooks need no instruction, so the check compares boundaries and times,
 not only the indexes that the jar executed. A statement also lists opened accounts if the ledger has returned without its earlier settings.
 
-Test: `StatementReaderTest`.
+Test: `StateReadsTest`.

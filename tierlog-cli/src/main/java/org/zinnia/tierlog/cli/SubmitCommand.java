@@ -158,8 +158,7 @@ final class SubmitCommand implements Callable<Integer> {
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
       // A retry must find its instruction, even if the replicas asked so far lag behind it.
       if (fromOptions != null && firstToken == null) {
-        TransferOptions.checkInstruction(
-            fromOptions, context.getEpochs().getLatestEpoch().getConfiguration());
+        TransferOptions.checkInstruction(fromOptions, context.getEpochs());
       }
       List<Submission> submissions =
           firstToken == null

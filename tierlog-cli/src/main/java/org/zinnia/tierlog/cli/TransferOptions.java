@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -83,8 +84,9 @@ final class TransferOptions {
     return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment, expiresAtMs);
   }
 
-  /** Refuses an instruction that cannot take effect under {@code configuration}. */
-  static void checkInstruction(Encodable instruction, Configuration configuration) {
+  /** Refuses an instruction that cannot take effect in the latest of {@code epochs}. */
+  static void checkInstruction(Encodable instruction, EpochChain epochs) {
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     if (!(instruction instanceof Transfer transfer)) {
       Checks.checkArgument(
           configuration.version() >= ProtocolVersion.APPLICATIONS,
@@ -93,8 +95,8 @@ final class TransferOptions {
           configuration.version());
       return;
     }
-    transfer.payer().checkExists(configuration);
-    transfer.payee().checkExists(configuration);
+    transfer.payer().checkExists(epochs);
+    transfer.payee().checkExists(epochs);
     Checks.checkArgument(
         transfer.expiresAtMs() == Transfer.NO_EXPIRY
             || configuration.version() >= ProtocolVersion.TRANSFER_EXPIRY,

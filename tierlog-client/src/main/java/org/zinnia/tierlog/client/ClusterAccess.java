@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
@@ -41,6 +42,14 @@ final class ClusterAccess {
    * The highest certified log size that the client has seen. Written on the loop, read anywhere.
    */
   private volatile long floor;
+
+  /**
+   * The latest block that an answer has shown, with the term of its certificate. An empty block can
+   * change the state too, as by an expiry, so {@link #floor} does not order states.
+   */
+  private long floorHeight;
+
+  private long floorTerm;
 
   private String lastFailure = "no replica has answered";
   private long logTimeOffsetMs = -getNowMs();
@@ -156,6 +165,17 @@ final class ClusterAccess {
     return floor;
   }
 
+  /** Returns the height that a state must have to reflect everything that the client has seen. */
+  long getFloorHeight() {
+    // A recovery plan reuses heights. The boundary of its term follows every block that it keeps.
+    return Math.max(getBoundaryHeight(), floorTerm >= getLatestTerm() ? floorHeight : 0);
+  }
+
+  /** Returns the height from which states have the latest known configuration. */
+  long getBoundaryHeight() {
+    return getEpochs().getLatestEpoch().getStartCheckpoint().height();
+  }
+
   void recordFailure(int replica, ReplicaFailure failure) {
     lastFailure = "replica " + replica + ": " + failure.cause();
     switch (failure.kind()) {
@@ -193,6 +213,7 @@ final class ClusterAccess {
    */
   void probeReplica(int replica, Consumer<GetStatusResponse> onHealthy) {
     long minLogSize = floor;
+    long minHeight = getFloorHeight();
     long timeoutMs = PROBE_TIMEOUT_FACTOR * getStallTimeoutMs();
     handleResult(
         fetchStatus(replica, timeoutMs),
@@ -200,14 +221,20 @@ final class ClusterAccess {
           boolean isServing =
               status.getActive()
                   || (NodeIds.isObserver(replica) && status.getLifecycle().equals("learner"));
-          if (isServing
-              && WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode).logSize()
-                  >= minLogSize) {
-            onHealthy.accept(status);
-          } else {
-            String cause = isServing ? "behind log size " + minLogSize : "not active";
-            recordFailure(replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, cause));
+          if (!isServing) {
+            recordFailure(
+                replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, "not active"));
+            return;
           }
+          Checkpoint checkpoint = WireBytes.decodeField(status.getCheckpoint(), Checkpoint::decode);
+          if (checkpoint.logSize() >= minLogSize && checkpoint.height() >= minHeight) {
+            onHealthy.accept(status);
+            return;
+          }
+          String cause = "behind log size %d or height %d".formatted(minLogSize, minHeight);
+          recordFailure(replica, new ReplicaFailure(ReplicaFailure.Kind.UNAVAILABLE, cause));
+          // A recovery plan may have discarded the floor's block.
+          var _ = fetchBoundaries(replica);
         },
         // The search, or the next use of the route, probes again.
         _ -> {});
@@ -215,12 +242,30 @@ final class ClusterAccess {
 
   /** Verifies an encoded order certificate, and that it is no older than {@code minIndex}. */
   CompletableFuture<Checkpoint> verifyOrder(int replica, ByteString field, long minIndex) {
+    return verifyOrder(replica, field, minIndex, Checkpoint::height);
+  }
+
+  /**
+   * Like {@link #verifyOrder}, for an answer that shows only the checkpoint's state. That trails
+   * the checkpoint, whose own height would make each read wait for a later state than the last one.
+   */
+  CompletableFuture<Checkpoint> verifyStateOrder(int replica, ByteString field, long minIndex) {
+    return verifyOrder(replica, field, minIndex, Checkpoint::executedHeight);
+  }
+
+  private CompletableFuture<Checkpoint> verifyOrder(
+      int replica, ByteString field, long minIndex, ToLongFunction<Checkpoint> getShownHeight) {
     return CompletableFuture.completedFuture(field)
         .thenApply(_ -> WireBytes.decodeField(field, OrderCertificate::decode))
         .thenCompose(
             order ->
                 fetchEpochs(replica, order)
-                    .thenApply(_ -> acceptCheckpoint(verifier.verifyOrder(order), minIndex)));
+                    .thenApply(
+                        _ -> {
+                          Checkpoint checkpoint = verifier.verifyOrder(order);
+                          acceptOrder(order, minIndex, getShownHeight.applyAsLong(checkpoint));
+                          return checkpoint;
+                        }));
   }
 
   /** Verifies an encoded saved checkpoint, and that it is no older than {@code minIndex}. */
@@ -233,7 +278,7 @@ final class ClusterAccess {
                     .thenApply(
                         _ -> {
                           Receipt.Evidence evidence = verifier.verifySaved(saved);
-                          acceptCheckpoint(evidence.getCheckpoint(), minIndex);
+                          acceptOrder(saved.order(), minIndex, evidence.getCheckpoint().height());
                           return evidence;
                         }));
   }
@@ -251,14 +296,19 @@ final class ClusterAccess {
     connections.close();
   }
 
-  private Checkpoint acceptCheckpoint(Checkpoint checkpoint, long minIndex) {
+  private void acceptOrder(OrderCertificate verified, long minIndex, long shownHeight) {
+    Checkpoint checkpoint = verified.checkpoint();
     long term = verifier.getLatestTerm();
     InvalidProofException.checkProof(
         getEpochs().getLatestTerm() >= term, "the replica has no boundary of term %d", term);
     checkFloor(checkpoint.logSize(), minIndex);
     floor = Math.max(getFloor(), checkpoint.logSize());
     logTimeOffsetMs = Math.max(logTimeOffsetMs, checkpoint.timestampMs() - getNowMs());
-    return checkpoint;
+    long orderTerm = verified.certificate().getView().getTerm();
+    if (orderTerm > floorTerm || (orderTerm == floorTerm && shownHeight > floorHeight)) {
+      floorTerm = orderTerm;
+      floorHeight = shownHeight;
+    }
   }
 
   /** Gets the boundaries that a replica has and the client lacks. */

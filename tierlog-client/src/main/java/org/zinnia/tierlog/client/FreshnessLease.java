@@ -88,7 +88,7 @@ final class FreshnessLease {
     }
     CompletableFuture<Checkpoint> attempt = attempts.get(replica);
     if (attempt == null || attempt.isDone()) {
-      attempt = renewal.apply(new Attempt(replica, 0, timeoutMs));
+      attempt = renewal.apply(new Attempt(replica, timeoutMs));
       attempts.put(replica, attempt);
     }
     return attempt.thenCompose(_ -> acquireLease(operationStart, replica, timeoutMs));

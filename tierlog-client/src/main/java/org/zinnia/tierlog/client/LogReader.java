@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.client.ReplicaQueries.Attempt;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.state.EventPage;
+import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
  * Repeats each read on one replica after another until an answer verifies, or the read times out.
@@ -195,10 +197,18 @@ final class LogReader {
     return readLedger(attempt -> queries.getAccounts(attempt, range));
   }
 
+  CompletableFuture<Proven<QueryResult>> queryLedger(Query query) {
+    return runIfAllowed(
+        this::checkApplicationVersion,
+        () -> readLedger(attempt -> queries.queryLedger(attempt, query)));
+  }
+
+  /** The height of the answer decides. The first check only avoids a query of a jar's tables. */
   private <T> CompletableFuture<Proven<T>> readLedger(
       Function<Attempt, CompletableFuture<Proven<Optional<T>>>> query) {
-    checkLedger(cluster.getConfiguration().application().jarSha256() == null);
-    return startRead(executionWaitMs, query)
+    return runIfAllowed(
+            () -> checkLedger(cluster.getConfiguration().application().jarSha256() == null),
+            () -> startRead(executionWaitMs, query))
         .thenApply(
             proven -> {
               checkLedger(proven.value().isPresent());
@@ -211,18 +221,34 @@ final class LogReader {
   }
 
   CompletableFuture<ProvenQuery> proveQuery(Query query) {
-    checkApplicationVersion();
-    return startRead(executionWaitMs, attempt -> queries.proveQuery(attempt, query));
+    return readApplication(attempt -> queries.proveQuery(attempt, query));
   }
 
   CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
-    checkApplicationVersion();
-    return startRead(executionWaitMs, attempt -> queries.readEvents(attempt, member, firstBatch));
+    return readApplication(attempt -> queries.readEvents(attempt, member, firstBatch));
   }
 
   CompletableFuture<FeedPage> readFeedPage(ReadEventsRequest request) {
-    checkApplicationVersion();
-    return startRead(executionWaitMs, attempt -> queries.readFeedPage(attempt, request));
+    return readApplication(attempt -> queries.readFeedPage(attempt, request));
+  }
+
+  private <T> CompletableFuture<T> readApplication(Function<Attempt, CompletableFuture<T>> query) {
+    return runIfAllowed(this::checkApplicationVersion, () -> startRead(executionWaitMs, query));
+  }
+
+  /**
+   * Runs {@code operation} unless {@code checkConfiguration} throws an {@link
+   * IllegalArgumentException}. The known configuration may be outdated, so a refusal counts only
+   * after a proof of freshness.
+   */
+  <T> CompletableFuture<T> runIfAllowed(
+      Runnable checkConfiguration, Supplier<CompletableFuture<T>> operation) {
+    try {
+      checkConfiguration.run();
+    } catch (IllegalArgumentException _) {
+      return proveFreshness().thenRun(checkConfiguration).thenCompose(_ -> operation.get());
+    }
+    return operation.get();
   }
 
   private void checkApplicationVersion() {
@@ -289,7 +315,8 @@ final class LogReader {
         attempt ->
             lease
                 .acquireLease(attempt.replica(), attempt.timeoutMs() + commitWaitMs)
-                .thenCompose(_ -> query.apply(attempt)));
+                // A renewal raises the floor, and another replica may have proven it.
+                .thenCompose(_ -> query.apply(attempt.withFloorOf(cluster))));
   }
 
   private <T> CompletableFuture<T> queueRead(
@@ -366,7 +393,7 @@ final class LogReader {
         return;
       }
       cluster.handleResult(
-          query.apply(new Attempt(replica, cluster.getFloor(), attemptTimeoutMs)),
+          query.apply(new Attempt(replica, attemptTimeoutMs)),
           value -> {
             reads.remove(this);
             lastAnswerMs = ClusterAccess.getNowMs();

@@ -58,7 +58,7 @@ final class LookUpResolver {
     this.failover = failover;
     this.attempt =
         new ReplicaQueries.Attempt(
-            replica, 0, STALL_TIMEOUTS_PER_LOOK_UP * cluster.getStallTimeoutMs());
+            replica, STALL_TIMEOUTS_PER_LOOK_UP * cluster.getStallTimeoutMs());
     this.onResolved = onResolved;
     this.onFailure = onFailure;
   }

@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
@@ -36,13 +34,11 @@ public final class MemberFeed {
   MemberFeed(TierlogClient client, int member, FeedCursor start, long endIndex, long minHeight) {
     Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("endIndex", endIndex, 1, NO_END_INDEX);
-    Checkpoint activation =
-        ApplicationHistory.create(client.getCluster().getEpochs()).findActivation();
     this.client = client;
     this.member = member;
     this.start = start;
     this.endIndex = endIndex;
-    this.minHeight = Math.max(minHeight, activation == null ? 0 : activation.height());
+    this.minHeight = minHeight;
     this.startTerm = client.getLatestTerm();
     this.lagMonitor = new FeedLagMonitor(client);
   }
@@ -78,6 +74,12 @@ public final class MemberFeed {
     FeedCursor cursor = previous == null ? start : previous.getNextCursor();
     long minIndex =
         previous == null || previous.isLast() ? client.getFloor() : previous.getSummary().logSize();
+    long nextHeight =
+        previous == null
+            ? minHeight
+            : previous.getSummary().block().height() + (previous.isLast() ? 1 : 0);
+    // A state that has reached endIndex has all of the feed's events, whatever its height is.
+    boolean needsFloorHeight = (previous == null || previous.isLast()) && minIndex < endIndex;
     client.getReader().refreshFloorIfDue();
     return client
         .getReader()
@@ -90,9 +92,8 @@ public final class MemberFeed {
                 .setEndIndex(endIndex)
                 .setMinIndex(Math.min(minIndex, endIndex))
                 .setMinHeight(
-                    previous == null
-                        ? minHeight
-                        : previous.getSummary().block().height() + (previous.isLast() ? 1 : 0))
+                    Math.max(
+                        nextHeight, needsFloorHeight ? client.getCluster().getFloorHeight() : 0))
                 .build());
   }
 }

@@ -2,13 +2,16 @@ package org.zinnia.tierlog.client;
 
 import com.google.protobuf.ByteString;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -49,6 +52,7 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedProof;
+import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
@@ -56,16 +60,32 @@ import org.zinnia.tierlog.protocol.state.StateProof;
  * to the question that was asked, and fails otherwise.
  */
 final class ReplicaQueries {
-  /** Which replica to ask, the floor that its answer must reach, and how long it may take. */
-  record Attempt(int replica, long minIndex, long timeoutMs) {
+  /**
+   * Which replica to ask, the floor that its answer must reach, and how long it may take.
+   *
+   * @param minHeight applies to answers from the application's state
+   */
+  record Attempt(int replica, long minIndex, long minHeight, long timeoutMs) {
+    /** Creates an attempt without a floor. */
+    Attempt(int replica, long timeoutMs) {
+      this(replica, 0, 0, timeoutMs);
+    }
+
+    Attempt withFloorOf(ClusterAccess cluster) {
+      return new Attempt(replica, cluster.getFloor(), cluster.getFloorHeight(), timeoutMs);
+    }
+
     /**
      * For an answer that cannot go backwards, which need not wait until it is under the client's
      * floor.
      */
     Attempt withMinIndex(long otherMinIndex) {
-      return new Attempt(replica, otherMinIndex, timeoutMs);
+      return new Attempt(replica, otherMinIndex, 0, timeoutMs);
     }
   }
+
+  /** An answer whose certificate and summary have been verified, and have reached the floor. */
+  private record StateAnswer(StateResponse response, Checkpoint checkpoint, StateSummary summary) {}
 
   private static final SecureRandom NONCE_SOURCE = new SecureRandom();
 
@@ -116,8 +136,7 @@ final class ReplicaQueries {
               }
               // That answer has raised the floor above the instruction.
               return query
-                  .apply(
-                      new Attempt(attempt.replica(), cluster.getFloor(), attempt.timeoutMs()), id)
+                  .apply(attempt.withFloorOf(cluster), id)
                   .thenApply(
                       receipt -> {
                         InvalidProofException.checkProof(
@@ -216,15 +235,13 @@ final class ReplicaQueries {
     if (attempt.minIndex() == 0) {
       return CompletableFuture.completedFuture(StreamCountersProof.EMPTY_LOG);
     }
-    return cluster
-        .verifyOrder(attempt.replica(), response.getOrderCertificate(), attempt.minIndex())
+    // Only instructions change the counters, so their state needs no minimum height.
+    return verifyState(attempt.replica(), response, attempt.minIndex(), 0)
         .thenApply(
-            checkpoint -> {
-              StateSummary summary = verifySummary(response, checkpoint);
-              ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
+            state -> {
               StreamCountersProof counters =
                   WireBytes.decodeField(response.getProof(), StreamCountersProof::decode);
-              counters.verify(summary, member);
+              counters.verify(state.summary(), member);
               return counters;
             });
   }
@@ -297,12 +314,13 @@ final class ReplicaQueries {
                     attempt,
                     LogGrpc.getGetOutcomesMethod(),
                     request.toBuilder().setCodeOffset(offset).build()));
-    return callCertified(
-            attempt,
-            LogGrpc.getGetOutcomesMethod(),
-            request,
-            StateResponse::getOrderCertificate,
-            (response, _) -> response)
+    return callReplica(attempt, LogGrpc.getGetOutcomesMethod(), request)
+        .thenCompose(
+            response ->
+                cluster
+                    .verifyStateOrder(
+                        attempt.replica(), response.getOrderCertificate(), attempt.minIndex())
+                    .thenApply(_ -> response))
         .thenCompose(
             response ->
                 download
@@ -348,139 +366,149 @@ final class ReplicaQueries {
   /** The result is empty if the state is that of an application jar. */
   CompletableFuture<Proven<Optional<AccountsProof.Result>>> getAccounts(
       Attempt attempt, AccountRange range) {
-    long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
-    GetBalanceRequest request =
-        GetBalanceRequest.newBuilder()
-            .setMember(range.member())
-            .setAccount(range.firstIndex())
-            .setLastAccount(range.lastIndex())
-            .setMinIndex(attempt.minIndex())
-            .build();
     return readState(
-        attempt,
-        LogGrpc.getGetBalanceMethod(),
-        request,
-        (proof, summary) -> {
-          // Joining creates accounts without an instruction, so the floor does not cover it.
-          long joiningHeight = cluster.getEpochs().findJoiningBoundary(range.member()).height();
-          InvalidProofException.checkProof(
-              summary.block().height() >= joiningHeight,
-              "the answer is stale: its state has height %d, but member %d joined at height %d",
-              summary.block().height(),
-              range.member(),
-              joiningHeight);
-          // An earlier state with the same log size may be that of a jar.
-          checkStateHeight(summary, changeHeight);
-          if (!ApplicationHistory.create(cluster.getEpochs())
-              .isLedgerState(summary.block().height())) {
-            return Optional.empty();
-          }
-          return Optional.of(
-              WireBytes.decodeField(proof, AccountsProof::decode)
-                  .verifyAccounts(range, summary.applicationDigest()));
-        });
+            attempt,
+            LogGrpc.getGetBalanceMethod(),
+            minHeight ->
+                GetBalanceRequest.newBuilder()
+                    .setMember(range.member())
+                    .setAccount(range.firstIndex())
+                    .setLastAccount(range.lastIndex())
+                    .setMinIndex(attempt.minIndex())
+                    .setMinHeight(minHeight)
+                    .build())
+        .thenApply(
+            state ->
+                verifyIfLedger(
+                    state,
+                    () ->
+                        WireBytes.decodeField(state.response().getProof(), AccountsProof::decode)
+                            .verifyAccounts(range, state.summary().applicationDigest())));
+  }
+
+  /** The result is empty if the state is that of an application jar. */
+  CompletableFuture<Proven<Optional<QueryResult>>> queryLedger(Attempt attempt, Query query) {
+    return readRows(attempt, query)
+        .thenApply(state -> verifyIfLedger(state, () -> verifyRows(state, query).answer().value()));
+  }
+
+  private <T> Proven<Optional<T>> verifyIfLedger(StateAnswer state, Supplier<T> verifyProof) {
+    boolean isLedger =
+        ApplicationHistory.create(cluster.getEpochs())
+            .isLedgerState(state.summary().block().height());
+    return new Proven<>(
+        isLedger ? Optional.of(verifyProof.get()) : Optional.empty(), state.summary().logSize());
   }
 
   CompletableFuture<ProvenQuery> proveQuery(Attempt attempt, Query query) {
-    long changeHeight = ApplicationHistory.create(cluster.getEpochs()).findLastChangeHeight();
-    QueryStateRequest request =
-        QueryStateRequest.newBuilder()
-            .setTableId(query.getTable().id())
-            .setFirstKey(ByteString.copyFrom(query.getFirstKey()))
-            .setLastKey(ByteString.copyFrom(query.getLastKey()))
-            .setMinIndex(attempt.minIndex())
-            .build();
-    return callCertified(
+    return readRows(attempt, query).thenApply(state -> verifyRows(state, query));
+  }
+
+  private CompletableFuture<StateAnswer> readRows(Attempt attempt, Query query) {
+    return readState(
         attempt,
         LogGrpc.getQueryStateMethod(),
-        request,
-        StateResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          StateSummary summary = verifySummary(response, checkpoint);
-          ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
-          // An upgrade changes rows without an instruction, so the floor does not cover it.
-          InvalidProofException.checkProof(
-              summary.block().height() >= changeHeight,
-              "the answer is stale: its state has height %d, but the application changed at height %d",
-              summary.block().height(),
-              changeHeight);
-          StateProof proof = WireBytes.decodeField(response.getProof(), StateProof::decode);
-          EpochChain epochs = cluster.getEpochs();
-          return new ProvenQuery(
-              new Proven<>(
-                  proof.verifyQuery(query, summary.applicationDigest()), summary.logSize()),
-              new QueryFile(
-                  epochs.getLatestEpoch().getClusterId(),
-                  query,
-                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode),
-                  summary,
-                  proof,
-                  epochs.getBoundaries(checkpoint.epoch())));
-        });
+        minHeight ->
+            QueryStateRequest.newBuilder()
+                .setTableId(query.getTable().id())
+                .setFirstKey(ByteString.copyFrom(query.getFirstKey()))
+                .setLastKey(ByteString.copyFrom(query.getLastKey()))
+                .setMinIndex(attempt.minIndex())
+                .setMinHeight(minHeight)
+                .build());
+  }
+
+  private ProvenQuery verifyRows(StateAnswer state, Query query) {
+    StateSummary summary = state.summary();
+    StateProof proof = WireBytes.decodeField(state.response().getProof(), StateProof::decode);
+    EpochChain epochs = cluster.getEpochs();
+    return new ProvenQuery(
+        new Proven<>(proof.verifyQuery(query, summary.applicationDigest()), summary.logSize()),
+        new QueryFile(
+            epochs.getLatestEpoch().getClusterId(),
+            query,
+            WireBytes.decodeField(state.response().getOrderCertificate(), OrderCertificate::decode),
+            summary,
+            proof,
+            epochs.getBoundaries(state.checkpoint().epoch())));
   }
 
   CompletableFuture<Proven<EventPage>> readEvents(Attempt attempt, int member, long firstBatch) {
-    ReadEventsRequest request =
-        ReadEventsRequest.newBuilder()
-            .setMember(member)
-            .setFirstBatch(firstBatch)
-            .setMinIndex(attempt.minIndex())
-            .build();
     return readState(
-        attempt,
-        LogGrpc.getReadEventsMethod(),
-        request,
-        (proof, summary) ->
-            WireBytes.decodeField(proof, FeedProof::decode)
-                .verifyBatches(
-                    member, FeedCursor.createAtBatch(firstBatch), summary.applicationDigest()));
+            attempt,
+            LogGrpc.getReadEventsMethod(),
+            minHeight ->
+                ReadEventsRequest.newBuilder()
+                    .setMember(member)
+                    .setFirstBatch(firstBatch)
+                    .setMinIndex(attempt.minIndex())
+                    .setMinHeight(minHeight)
+                    .build())
+        .thenApply(
+            state ->
+                new Proven<>(
+                    WireBytes.decodeField(state.response().getProof(), FeedProof::decode)
+                        .verifyBatches(
+                            member,
+                            FeedCursor.createAtBatch(firstBatch),
+                            state.summary().applicationDigest()),
+                    state.summary().logSize()));
   }
 
-  /** The answer must reach the request's {@code min_index}, instead of the attempt's. */
+  /** The answer must reach the request's floor, instead of the attempt's. */
   CompletableFuture<FeedPage> readFeedPage(Attempt attempt, ReadEventsRequest request) {
-    return callCertified(
-        attempt.withMinIndex(request.getMinIndex()),
-        LogGrpc.getReadEventsMethod(),
-        request,
-        StateResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          StateSummary summary = verifySummary(response, checkpoint);
-          ClusterAccess.checkFloor(summary.logSize(), request.getMinIndex());
-          checkStateHeight(summary, request.getMinHeight());
-          return new FeedPage(request, response, checkpoint, summary, cluster.getEpochs().copy());
-        });
+    return readState(
+            new Attempt(
+                attempt.replica(),
+                request.getMinIndex(),
+                request.getMinHeight(),
+                attempt.timeoutMs()),
+            LogGrpc.getReadEventsMethod(),
+            minHeight -> request.toBuilder().setMinHeight(minHeight).build())
+        .thenApply(
+            state ->
+                new FeedPage(
+                    request,
+                    state.response(),
+                    state.checkpoint(),
+                    state.summary(),
+                    cluster.getEpochs().copy()));
   }
 
-  private static void checkStateHeight(StateSummary summary, long minHeight) {
-    InvalidProofException.checkProof(
-        summary.block().height() >= minHeight,
-        "the answer is stale: its state has height %d, expected at least %d",
-        summary.block().height(),
-        minHeight);
+  /**
+   * Every read of the application's state passes here. Even one without a floor gets a state with
+   * the configuration that the client knows.
+   *
+   * @param createRequest receives the value for {@code min_height}
+   */
+  private <Q> CompletableFuture<StateAnswer> readState(
+      Attempt attempt, MethodDescriptor<Q, StateResponse> method, LongFunction<Q> createRequest) {
+    long minHeight = Math.max(attempt.minHeight(), cluster.getBoundaryHeight());
+    return callReplica(attempt, method, createRequest.apply(minHeight))
+        .thenCompose(
+            response -> verifyState(attempt.replica(), response, attempt.minIndex(), minHeight));
   }
 
-  /** {@code verifyProof} receives the answer's proof and the certified summary. */
-  private <Q, T> CompletableFuture<Proven<T>> readState(
-      Attempt attempt,
-      MethodDescriptor<Q, StateResponse> method,
-      Q request,
-      BiFunction<ByteString, StateSummary, T> verifyProof) {
-    return callCertified(
-        attempt,
-        method,
-        request,
-        StateResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          StateSummary summary = verifySummary(response, checkpoint);
-          ClusterAccess.checkFloor(summary.logSize(), attempt.minIndex());
-          return new Proven<>(verifyProof.apply(response.getProof(), summary), summary.logSize());
-        });
-  }
-
-  private static StateSummary verifySummary(StateResponse response, Checkpoint checkpoint) {
-    StateSummary summary = WireBytes.decodeField(response.getStateSummary(), StateSummary::decode);
-    OutcomeProof.checkSummary(summary, checkpoint);
-    return summary;
+  private CompletableFuture<StateAnswer> verifyState(
+      int replica, StateResponse response, long minIndex, long minHeight) {
+    return cluster
+        .verifyStateOrder(replica, response.getOrderCertificate(), minIndex)
+        .thenApply(
+            checkpoint -> {
+              StateSummary summary =
+                  WireBytes.decodeField(response.getStateSummary(), StateSummary::decode);
+              OutcomeProof.checkSummary(summary, checkpoint);
+              ClusterAccess.checkFloor(summary.logSize(), minIndex);
+              if (summary.block().height() < minHeight) {
+                // It proves no lie: release 0.4.0 ignores min_height for accounts and rows.
+                throw Status.UNAVAILABLE
+                    .withDescription(
+                        "the answer is stale: its state has height %d, expected at least %d"
+                            .formatted(summary.block().height(), minHeight))
+                    .asRuntimeException();
+              }
+              return new StateAnswer(response, checkpoint, summary);
+            });
   }
 
   /** Makes a call whose answer carries an order certificate, and verifies that first. */

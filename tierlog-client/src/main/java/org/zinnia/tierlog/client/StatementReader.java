@@ -164,15 +164,14 @@ public final class StatementReader {
     if (accountCount > 0) {
       reader.readAccounts(new AccountRange(member, 0, accountCount - 1), _ -> {});
     }
-    // Opened accounts and reservations need a setting.
-    boolean hasHadSettings =
-        ApplicationHistory.create(client.getCluster().getEpochs()).hasHadSettings();
-    if (hasHadSettings) {
+    boolean mayHaveAddedRows =
+        ApplicationHistory.create(client.getCluster().getEpochs()).mayHaveAddedRows();
+    if (mayHaveAddedRows) {
       reader.readAccounts(
           new AccountRange(member, accountCount, Integer.MAX_VALUE), onOpenedAccounts);
     }
     reader.checkLedgerPeriod();
-    reader.readFeed(pageSink, onPage, hasHadSettings);
+    reader.readFeed(pageSink, onPage, mayHaveAddedRows);
     client.checkTerm(startTerm);
     return reader.listStatements(client.findJoiningBoundary(member).logSize());
   }

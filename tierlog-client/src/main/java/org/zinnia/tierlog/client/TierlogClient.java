@@ -370,10 +370,10 @@ public final class TierlogClient implements AutoCloseable {
   public CompletableFuture<Proven<Account>> getAccount(AccountId account) {
     return runForMember(
             account.member(),
-            () -> {
-              account.checkExists(cluster.getConfiguration());
-              return reader.getAccounts(AccountRange.selectAccount(account));
-            })
+            () ->
+                reader.runIfAllowed(
+                    () -> account.checkExists(cluster.getEpochs()),
+                    () -> reader.getAccounts(AccountRange.selectAccount(account))))
         .thenApply(
             proven -> {
               Checks.checkArgument(
@@ -385,11 +385,14 @@ public final class TierlogClient implements AutoCloseable {
             });
   }
 
-  /** Returns a pending reservation. Empty is proven too: it has ended, or has never existed. */
+  /**
+   * Returns a pending reservation. Empty is proven too: it has ended, or has never existed. The
+   * future fails under an application jar.
+   */
   public CompletableFuture<Proven<Optional<Reservation>>> findReservation(long reservationId) {
     Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
     byte[] key = LedgerTables.createReservationKey(reservationId);
-    return queryState(Query.selectKey(LedgerTables.RESERVATIONS, key))
+    return runOnLoop(() -> reader.queryLedger(Query.selectKey(LedgerTables.RESERVATIONS, key)))
         .thenApply(
             proven ->
                 proven.mapValue(
@@ -459,7 +462,8 @@ public final class TierlogClient implements AutoCloseable {
 
   /**
    * Returns the highest certified log size that the client has seen. No later read, and no new
-   * follower, is below it.
+   * follower, is below it. A read of the state also reflects every block without instructions that
+   * the client has seen.
    */
   public long getFloor() {
     return cluster.getFloor();
@@ -600,22 +604,8 @@ public final class TierlogClient implements AutoCloseable {
             });
   }
 
-  /**
-   * An unknown member may have joined since the last answer, so fresh certificates are fetched
-   * before it is rejected.
-   */
   <T> CompletableFuture<T> runForMember(int member, Supplier<CompletableFuture<T>> operation) {
-    return runOnLoop(
-        () ->
-            member < cluster.getConfiguration().memberships().size()
-                ? operation.get()
-                : reader
-                    .proveFreshness()
-                    .thenCompose(
-                        _ -> {
-                          checkMember("member", member);
-                          return operation.get();
-                        }));
+    return runOnLoop(() -> reader.runIfAllowed(() -> checkMember("member", member), operation));
   }
 
   private void checkReplica(int replica) {

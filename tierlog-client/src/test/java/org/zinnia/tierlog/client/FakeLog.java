@@ -176,6 +176,10 @@ public final class FakeLog {
     commitCheckpoint(null, List.of());
   }
 
+  synchronized void commitEmptyBlocks(int count) {
+    IntStream.range(0, count).forEach(_ -> commitBlock(List.of()));
+  }
+
   synchronized Snapshot commitNonce(Nonce nonce) {
     commitCheckpoint(null, List.of(nonce));
     return getLatest();

@@ -7,6 +7,8 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** One of a member's accounts. Indexes count from 0. */
 public record AccountId(int member, int index) implements Encodable {
@@ -43,18 +45,14 @@ public record AccountId(int member, int index) implements Encodable {
         Integer.parseInt(text.substring(0, colon)), Integer.parseInt(text.substring(colon + 1)));
   }
 
-  /** Returns whether members can have opened accounts, which needs a setting of the ledger. */
-  public static boolean allowsOpenedAccounts(Configuration configuration) {
-    return !configuration.application().settings().isEmpty();
-  }
-
-  /** Rejects an account that no current or removed member of {@code configuration} can have. */
-  public void checkExists(Configuration configuration) {
+  /** Rejects an account that no current or removed member can have in the latest known epoch. */
+  public void checkExists(EpochChain epochs) {
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     Checks.checkRange(
         "the member of account " + this, member, 0, configuration.memberships().size() - 1);
     int accountCount = configuration.getMember(member).accountCount();
     Checks.checkArgument(
-        index < accountCount || allowsOpenedAccounts(configuration),
+        index < accountCount || ApplicationHistory.create(epochs).mayHaveAddedRows(),
         "account %s does not exist: member %d has %d accounts",
         this,
         member,

@@ -117,22 +117,21 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
     return streamApplications().anyMatch(application -> !application.settings().isEmpty());
   }
 
+  /**
+   * Returns whether the ledger's tables can hold opened accounts or reservations. Both outlast the
+   * setting or the jar under which they were added.
+   */
+  public boolean mayHaveAddedRows() {
+    return hasHadSettings()
+        || streamApplications().anyMatch(application -> application.jarSha256() != null);
+  }
+
   /** Returns the {@link Epoch#getDefaultCurrency} of the epoch after the last boundary. */
   public @Nullable String findDefaultCurrency() {
     return streamApplications()
         .flatMap(application -> Stream.ofNullable(application.findDefaultCurrency()))
         .findFirst()
         .orElse(null);
-  }
-
-  /** Returns the height of the last record that changed the application or its settings, or 0. */
-  public long findLastChangeHeight() {
-    return boundaries.reversed().stream()
-        .map(OrderCertificate::checkpoint)
-        .filter(checkpoint -> findApplication(checkpoint) != null)
-        .mapToLong(Checkpoint::height)
-        .findFirst()
-        .orElse(0);
   }
 
   /**

@@ -48,8 +48,8 @@ import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -297,24 +297,26 @@ final class ReadHandlers {
   StateResponse getBalance(GetBalanceRequest request, Scope scope)
       throws InterruptedException, StatusException {
     int accountCount = findMember(request.getMember()).accountCount();
-    boolean allowsOpened =
-        AccountId.allowsOpenedAccounts(epochs.getLatestEpoch().getConfiguration());
+    boolean provesAbsence =
+        epochs.getLatestEpoch().getConfiguration().version() >= ProtocolVersion.APPLICATIONS;
     checkField(
-        "account", request.getAccount(), 0, allowsOpened ? Integer.MAX_VALUE : accountCount - 1);
+        "account", request.getAccount(), 0, provesAbsence ? Integer.MAX_VALUE : accountCount - 1);
     long minIndex = checkCounter("min_index", request.getMinIndex());
     int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
     AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
-    scope.awaitStateHeight(epochs.findJoiningBoundary(range.member()).height());
-    scope.awaitStateHeight(ApplicationHistory.create(epochs).findLastChangeHeight());
-    return proveState(scope, minIndex, snapshot -> SettlementLedger.proveAccounts(snapshot, range));
+    return proveState(
+        scope,
+        minIndex,
+        request.getMinHeight(),
+        snapshot -> SettlementLedger.proveAccounts(snapshot, range));
   }
 
   StateResponse queryState(QueryStateRequest request, Scope scope)
       throws InterruptedException, StatusException {
     long minIndex = checkCounter("min_index", request.getMinIndex());
     Query query = parseQuery(request);
-    scope.awaitStateHeight(ApplicationHistory.create(epochs).findLastChangeHeight());
-    return proveState(scope, minIndex, snapshot -> snapshot.proveRows(query));
+    return proveState(
+        scope, minIndex, request.getMinHeight(), snapshot -> snapshot.proveRows(query));
   }
 
   StateResponse readEvents(ReadEventsRequest request, Scope scope)
@@ -339,9 +341,14 @@ final class ReadHandlers {
   }
 
   /** A proof may have megabytes, so it counts toward the caller's limit on concurrent reads. */
-  private static StateResponse proveState(
-      Scope scope, long minIndex, Function<StateMachine.Snapshot, Bytes> prover)
+  private StateResponse proveState(
+      Scope scope, long minIndex, long minHeight, Function<StateMachine.Snapshot, Bytes> prover)
       throws InterruptedException, StatusException {
+    // The request was checked against the latest configuration, so the state must have that too.
+    scope.awaitStateHeight(
+        Math.max(
+            checkCounter("min_height", minHeight),
+            epochs.getLatestEpoch().getStartCheckpoint().height()));
     CertifiedState state = scope.awaitState(minIndex, minIndex);
     return encodeState(state, scope.readStore(() -> prover.apply(state.application())));
   }

@@ -342,8 +342,8 @@ class ReadApiTest {
         () -> stub.getNextSequences(GetNextSequencesRequest.newBuilder().addStreams(1024).build()));
     assertFailsWith(
         Code.INVALID_ARGUMENT,
-        "account is 100, expected 0 to 99",
-        () -> stub.getBalance(GetBalanceRequest.newBuilder().setAccount(100).build()));
+        "account is -1, expected 0 to",
+        () -> stub.getBalance(GetBalanceRequest.newBuilder().setAccount(-1).build()));
     assertFailsWith(
         Code.INVALID_ARGUMENT,
         "min_index is -1",
