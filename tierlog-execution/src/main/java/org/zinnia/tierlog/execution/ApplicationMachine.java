@@ -218,7 +218,13 @@ public final class ApplicationMachine implements StateMachine {
 
   @Override
   public void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration restored) {
-    idleState = StateSnapshot.loadChunks(chunks.iterator(), expectedDigest);
+    shareSnapshot(
+        new RowSnapshot(StateSnapshot.loadChunks(chunks.iterator(), expectedDigest)), restored);
+  }
+
+  @Override
+  public void shareSnapshot(Snapshot snapshot, Configuration restored) {
+    idleState = ((RowSnapshot) snapshot).state();
     configuration = restored;
     runtime = null;
     isConfigurationDue = false;

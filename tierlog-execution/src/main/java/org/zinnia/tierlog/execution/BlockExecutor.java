@@ -74,6 +74,9 @@ public final class BlockExecutor {
   private long bytesSinceStored;
   private volatile @Nullable CertifiedState certifiedState;
 
+  /** The later of {@link #certifiedState} and the stored state, from which a restart resumes. */
+  private @Nullable ExecutionSnapshot resumeState;
+
   /**
    * Creates an executor of the span that starts at {@code baseHeight}. {@code machine} must be in
    * its genesis state. It reads nothing yet.
@@ -181,6 +184,14 @@ public final class BlockExecutor {
     certified.clear();
   }
 
+  /**
+   * Lets this executor resume from the rows that {@code previous} has in memory. Readers still hold
+   * those, so loading them from the store would double the state in the heap.
+   */
+  void inheritState(BlockExecutor previous) {
+    resumeState = previous.resumeState;
+  }
+
   long getFirstSkippedHeight() {
     return uncertifiedStates.getFirstSkippedHeight();
   }
@@ -198,6 +209,7 @@ public final class BlockExecutor {
     isStarted = true;
     restoreBaseState();
     storedHeight = Long.MAX_VALUE;
+    resumeState = null;
   }
 
   /**
@@ -263,6 +275,9 @@ public final class BlockExecutor {
               snapshot.application(),
               snapshot.streams()::proveCounters,
               snapshot::toChunks);
+      if (snapshot.getHeight() >= storedHeight) {
+        resumeState = snapshot;
+      }
     }
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
     if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS
@@ -295,6 +310,7 @@ public final class BlockExecutor {
   private void storeSnapshot(ExecutionSnapshot snapshot) {
     store.writeSnapshot(snapshot.getHeight(), snapshot.toChunks());
     storedHeight = snapshot.getHeight();
+    resumeState = snapshot;
     bytesSinceStored = 0;
   }
 
@@ -328,14 +344,19 @@ public final class BlockExecutor {
 
   private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
     long height = header.summary().block().height();
+    StateMachine.Snapshot loaded =
+        resumeState != null && resumeState.summary().equals(header.summary())
+            ? resumeState.application()
+            : null;
     state.restoreSnapshot(
         header,
         chunks,
+        loaded,
         firstConfiguration.advanceTo(
             height, log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
     executedHeight = height;
     storedHeight = executedHeight;
-    publishSnapshot(header.summary().block());
+    resumeState = publishSnapshot(header.summary().block());
   }
 
   private void checkSummaryMatchesLog(StateSummary summary) {

@@ -139,7 +139,7 @@ public final class ExecutionState {
   /** Restores a result of {@link #captureChunks}, and returns each stream's next sequence. */
   public Map<StreamId, Long> restoreChunks(List<Bytes> chunks, Configuration restored) {
     ExecutionSnapshot.Header header = ExecutionSnapshot.Header.parse(chunks);
-    restoreSnapshot(header, chunks, restored);
+    restoreSnapshot(header, chunks, null, restored);
     return header.streams().getNextSequences();
   }
 
@@ -157,9 +157,17 @@ public final class ExecutionState {
     return new ExecutionSnapshot(summary, outcomes, counters, application);
   }
 
+  /** {@code loaded} is the application's state of {@code chunks}, if it is in memory already. */
   void restoreSnapshot(
-      ExecutionSnapshot.Header header, List<Bytes> chunks, Configuration restored) {
-    header.restoreApplication(machine, chunks, restored);
+      ExecutionSnapshot.Header header,
+      List<Bytes> chunks,
+      StateMachine.@Nullable Snapshot loaded,
+      Configuration restored) {
+    if (loaded == null) {
+      header.restoreApplication(machine, chunks, restored);
+    } else {
+      machine.shareSnapshot(loaded, restored);
+    }
     configuration = restored;
     outcomes = header.outcomes();
     streams = header.streams();

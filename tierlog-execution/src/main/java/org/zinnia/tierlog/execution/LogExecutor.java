@@ -12,7 +12,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
@@ -36,6 +35,7 @@ public final class LogExecutor implements StateTransfer {
   private int callsUntilRetry;
   private long reportedHeight;
   private volatile @Nullable CertifiedState certifiedState;
+  private volatile Consumer<@Nullable CertifiedState> stateListener = _ -> {};
 
   /**
    * Creates an executor that reads nothing yet.
@@ -80,13 +80,26 @@ public final class LogExecutor implements StateTransfer {
       // The earlier span may have a lost block, above which nothing can be executed again.
       storeCertifiedState();
       store.syncOutcomes();
-      certifiedState = null;
+      publishState(null);
       failure = null;
       live = createExecutor(log.getSpans().getLast().baseHeight());
     } else if (live.isObsolete()) {
       restartExecution();
     }
     return executeLatestBlock() || history.executeNextBlock() || tryMergeSpans();
+  }
+
+  /**
+   * Has {@code listener} follow {@link #getCertifiedState}. On null it must release the previous
+   * state, or the heap would hold that beside the one that is loaded next.
+   */
+  public void setStateListener(Consumer<@Nullable CertifiedState> listener) {
+    stateListener = listener;
+  }
+
+  private void publishState(@Nullable CertifiedState state) {
+    certifiedState = state;
+    stateListener.accept(state);
   }
 
   private boolean tryMergeSpans() {
@@ -105,7 +118,9 @@ public final class LogExecutor implements StateTransfer {
   /** Discards every uncertified result and any failure, and continues from the certified state. */
   public void restartExecution() {
     storeCertifiedState();
+    BlockExecutor previous = live;
     live = createExecutor(Math.min(live.getBaseHeight(), log.getSpans().getLast().baseHeight()));
+    live.inheritState(previous);
     failure = null;
   }
 
@@ -121,7 +136,7 @@ public final class LogExecutor implements StateTransfer {
       boolean hasExecuted = live.executeNextBlock();
       CertifiedState state = live.getCertifiedState();
       if (state != null) {
-        certifiedState = state;
+        publishState(state);
       }
       return hasExecuted;
     } catch (HistoryUnavailableException _) {
@@ -190,24 +205,6 @@ public final class LogExecutor implements StateTransfer {
         .verifySnapshot(
             chunks.subList(1, chunks.size()), summary.applicationDigest(), configuration);
     return new VerifiedState(header.outcomes(), header.streams().getNextSequences());
-  }
-
-  /**
-   * Restores the application's state at the base of a span, in a machine of its own. Any thread may
-   * call it.
-   */
-  public StateMachine.Snapshot restoreBaseState(long height) {
-    List<Bytes> chunks = store.readBaseState(height);
-    StateMachine machine = machineFactory.get();
-    ExecutionSnapshot.Header.parse(chunks)
-        .restoreApplication(
-            machine,
-            chunks,
-            Configuration.createFirst(genesis)
-                .advanceTo(
-                    height,
-                    log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
-    return machine.createSnapshot();
   }
 
   @Override

@@ -67,6 +67,14 @@ public interface StateMachine {
   void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration configuration);
 
   /**
+   * Like {@link #restoreSnapshot}, for a snapshot that a machine of the same class has created. The
+   * two share its memory if they can.
+   */
+  default void shareSnapshot(Snapshot snapshot, Configuration configuration) {
+    restoreSnapshot(snapshot.toChunks(), snapshot.getDigest(), configuration);
+  }
+
+  /**
    * Returns a check of the successive chunks of one download, with the parameters and exceptions of
    * {@link #restoreSnapshot}. It bounds their total size by that of a real state. Thread-safe.
    */

@@ -182,6 +182,17 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
+  public void shareSnapshot(Snapshot snapshot, Configuration configuration) {
+    if (isLegacy(configuration)) {
+      StateMachine.super.shareSnapshot(snapshot, configuration);
+    } else {
+      machine = createMachine(configuration, StateSnapshot.EMPTY);
+      machine.shareSnapshot(snapshot, configuration);
+      legacy = null;
+    }
+  }
+
+  @Override
   public Consumer<Bytes> createChunkCheck(Hash expectedDigest, Configuration configuration) {
     return isLegacy(configuration)
         ? LegacyLedger.createChunkCheck(configuration)

@@ -8,7 +8,6 @@ import java.util.function.LongSupplier;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
-import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -80,7 +79,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
         };
     this.safetySyncTask =
         new CoalescingTask(safetySyncThread, lifecycle.guardTask("a sync", safetySync));
-    service.setBaseRestorer(execution.getExecutor()::restoreBaseState);
+    execution.getExecutor().setStateListener(service::onCertified);
     this.executionTask =
         new CoalescingTask(executionThread, lifecycle.guardTask("execution", this::executeBlocks));
   }
@@ -192,10 +191,6 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     boolean hasExecuted;
     do {
       hasExecuted = execution.executeNextBlock();
-      CertifiedState state = execution.getExecutor().getCertifiedState();
-      if (state != null) {
-        service.onCertified(state);
-      }
     } while (hasExecuted && lifecycle.isRunning());
   }
 }

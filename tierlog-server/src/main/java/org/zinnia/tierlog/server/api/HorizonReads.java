@@ -5,52 +5,46 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.core.message.BasePage;
 import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.port.ChunkSink;
+import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.execution.BaseDownload;
 import org.zinnia.tierlog.execution.StateHeader;
-import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
 import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
 import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotRequest;
 import org.zinnia.tierlog.protocol.api.ReadBaseSnapshotResponse;
 import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedProof;
 import org.zinnia.tierlog.protocol.state.StateProof;
+import org.zinnia.tierlog.runtime.state.StateExcerpt;
 
 /** The reads of the API that describe the horizon. Each blocks its {@link ReadScheduler} thread. */
 final class HorizonReads {
   private record CachedHeader(long height, StateHeader header) {}
 
-  private record CachedFeeds(long height, List<FeedProof> proofs) {}
+  private record CachedFeeds(long height, StateExcerpt heads) {}
 
+  private final ExecutionStore states;
   private final RetentionStore store;
-  private final EpochChain epochs;
   private volatile @Nullable CachedHeader cached;
-
-  private volatile @Nullable LongFunction<StateMachine.Snapshot> baseRestorer;
   private @Nullable CachedFeeds cachedFeeds;
 
-  HorizonReads(RetentionStore store, EpochChain epochs) {
-    this.store = store;
-    this.epochs = epochs;
-  }
-
-  void setBaseRestorer(LongFunction<StateMachine.Snapshot> restorer) {
-    baseRestorer = restorer;
+  HorizonReads(ExecutionStore states) {
+    this.states = states;
+    this.store = states.getRetention();
   }
 
   /** Like {@link ReadHandlers#readEvents}, but tells pruned events from missing ones. */
@@ -82,28 +76,23 @@ final class HorizonReads {
     }
   }
 
-  /** Restores the state once for each horizon, and keeps only the proofs of all feeds' sizes. */
+  /**
+   * Reads the stored state once for each horizon, and keeps only the part with the feeds' heads.
+   */
   private synchronized FeedProof proveFeed(Horizon horizon, int member) {
-    int memberCount = epochs.getLatestEpoch().getConfiguration().memberships().size();
-    if (cachedFeeds == null
-        || cachedFeeds.height() != horizon.getHeight()
-        || cachedFeeds.proofs().size() < memberCount) {
-      StateMachine.Snapshot state = Objects.requireNonNull(baseRestorer).apply(horizon.getHeight());
+    if (cachedFeeds == null || cachedFeeds.height() != horizon.getHeight()) {
+      List<Bytes> chunks = states.readBaseState(horizon.getHeight());
       cachedFeeds =
           new CachedFeeds(
               horizon.getHeight(),
-              IntStream.range(0, memberCount)
-                  .mapToObj(
-                      id ->
-                          new FeedProof(
-                              Decoder.decodeAll(
-                                  state.proveRows(FeedBatch.selectAccumulator(id)),
-                                  StateProof::decode),
-                              List.of(),
-                              null))
-                  .toList());
+              StateExcerpt.loadRange(
+                  // The first chunk is the header.
+                  chunks.subList(1, chunks.size()),
+                  horizon.base().summary().applicationDigest(),
+                  Query.selectAll(FeedBatch.ACCUMULATORS)));
     }
-    return cachedFeeds.proofs().get(member);
+    Bytes proof = cachedFeeds.heads().proveQuery(FeedBatch.selectAccumulator(member));
+    return new FeedProof(Decoder.decodeAll(proof, StateProof::decode), List.of(), null);
   }
 
   GetHorizonResponse getHorizon(GetHorizonRequest request, ReadScheduler.Scope scope)

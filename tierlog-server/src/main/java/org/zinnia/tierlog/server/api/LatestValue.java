@@ -9,7 +9,8 @@ final class LatestValue<T> {
   private @Nullable T value;
   private int waiterCount;
 
-  synchronized void publishValue(T newValue) {
+  /** After null, threads wait for the next value. */
+  synchronized void publishValue(@Nullable T newValue) {
     value = newValue;
     notifyAll();
   }

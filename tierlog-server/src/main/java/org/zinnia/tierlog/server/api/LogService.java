@@ -14,13 +14,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.execution.CertifiedState;
-import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.execution.query.BlockCache;
 import org.zinnia.tierlog.execution.query.FeedProver;
 import org.zinnia.tierlog.execution.query.ProofBuilder;
@@ -69,7 +67,6 @@ public final class LogService implements BindableService, AutoCloseable {
   private final ReceiptTracker tracker;
   private final ReadScheduler reads;
   private final FreshnessProver freshness;
-  private final HorizonReads horizons;
   private final ServerServiceDefinition definition;
 
   private final AtomicBoolean isProgressQueued = new AtomicBoolean();
@@ -114,7 +111,7 @@ public final class LogService implements BindableService, AutoCloseable {
         new SubmitHandler(
             epochs, replica, this::runOnSubmitThread, this::getMemberQueue, tracker, reads, proofs);
 
-    horizons = new HorizonReads(executionStore.getRetention(), epochs);
+    HorizonReads horizons = new HorizonReads(executionStore);
     freshness = new FreshnessProver(epochs, replica);
     ReadHandlers handlers =
         new ReadHandlers(
@@ -169,13 +166,12 @@ public final class LogService implements BindableService, AutoCloseable {
     queueProgress();
   }
 
-  /** Sets the function that restores the application's state at the horizon, given its height. */
-  public void setBaseRestorer(LongFunction<StateMachine.Snapshot> restorer) {
-    horizons.setBaseRestorer(restorer);
-  }
-
-  /** Reports the executor's latest certified state, from the execution thread. */
-  public void onCertified(CertifiedState state) {
+  /**
+   * Reports the executor's latest certified state, from the execution thread.
+   *
+   * @param state null to release the previous one, since the executor is about to load another
+   */
+  public void onCertified(@Nullable CertifiedState state) {
     reads.publishState(state);
   }
 

@@ -66,7 +66,7 @@ final class ReadScheduler implements AutoCloseable {
     savedCheckpoints.publishValue(saved);
   }
 
-  void publishState(CertifiedState state) {
+  void publishState(@Nullable CertifiedState state) {
     states.publishValue(state);
   }
 
