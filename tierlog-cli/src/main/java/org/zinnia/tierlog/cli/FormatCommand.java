@@ -32,6 +32,12 @@ final class FormatCommand implements Callable<Integer> {
       description = "The cluster id that the founders have agreed on.")
   String clusterId;
 
+  @Option(
+      names = "--allow-absent-founders",
+      description =
+          "Start the log with any quorum of the founders, instead of all. The log can fork if this member has run before.")
+  boolean allowsAbsentFounders;
+
   @Override
   public Integer call() throws IOException {
     ReplicaConfig config = configOption.readConfig();
@@ -51,7 +57,7 @@ final class FormatCommand implements Callable<Integer> {
         !Files.exists(marker),
         "%s records that this member has formatted before. After a lost disk, start the replica on an empty directory without formatting",
         marker);
-    DataDirectory.formatWithMark(config, genesis);
+    DataDirectory.formatWithMark(config, genesis, allowsAbsentFounders);
     SmallFiles.createFile(marker, "");
     SmallFiles.syncParentDirectory(marker);
     Result result = new Result(config.member(), config.dataDirectory().toString());

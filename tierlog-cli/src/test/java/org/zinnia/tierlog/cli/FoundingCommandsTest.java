@@ -184,7 +184,7 @@ class FoundingCommandsTest {
         .assertSuccess();
     copyDataDirectory("new-host/data");
 
-    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.UNCONFIRMED);
     assertThat(readRecoveryMarker(directory.resolve("new-host"), clusterId))
         .isEqualTo(RecoveryMarker.BOTH);
   }
@@ -231,7 +231,7 @@ class FoundingCommandsTest {
         earlier.resolve("vote.key"),
         Files.createDirectory(directory.resolve("a")).resolve("vote.key"));
 
-    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.UNCONFIRMED);
   }
 
   /** Bug 670. */
@@ -258,7 +258,7 @@ class FoundingCommandsTest {
     assertThat(new MarkFile(config, Hash.parseHex(clusterId)).readMark())
         .isEqualTo(MarkStorage.Mark.INVALID);
     Files.move(original, voteKey, StandardCopyOption.REPLACE_EXISTING);
-    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.NONE);
+    assertThat(readRecoveryMarker(directory, clusterId)).isEqualTo(RecoveryMarker.UNCONFIRMED);
   }
 
   private void copyDataDirectory(String targetName) throws IOException {

@@ -24,7 +24,9 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * any                   evidence of a later process                   FENCED
  * </pre>
  *
- * <p>In a lane, a validator also signs only while it has recovered in tier 2.
+ * <p>A disk that has only been formatted resumes by a roll call only if all validators have
+ * answered that the log is empty. In a lane, a validator also signs only while it has recovered in
+ * tier 2.
  */
 final class Recovery {
   private final EngineConfig config;
@@ -111,7 +113,8 @@ final class Recovery {
    * let rounds fail, and their timeout grow, without a quorum of voters.
    */
   boolean maySendTimeoutVote() {
-    return getStage().isDiskTrusted() || stage == RecoveryStage.CERTIFICATE_ASSUMED;
+    return (getStage().isDiskTrusted() && !host.isDiskUnconfirmed())
+        || stage == RecoveryStage.CERTIFICATE_ASSUMED;
   }
 
   /** Returns whether validators that were started together with this one may still be starting. */
@@ -243,7 +246,10 @@ final class Recovery {
 
     QuorumCertificate highest = progress.get().highest();
     rollCall.poll(getRound());
-    if (stage == RecoveryStage.WAITING && rollCall.isComplete(highest) && isCaughtUp) {
+    if (stage == RecoveryStage.WAITING
+        && rollCall.isComplete(highest)
+        && isCaughtUp
+        && (!host.isDiskUnconfirmed() || rollCall.confirmsEmptyLog())) {
       safety.raiseTo(highest);
       resumedMs = clock.getNowMs();
       changeStage(RecoveryStage.RESUMED_FROM_DISK);

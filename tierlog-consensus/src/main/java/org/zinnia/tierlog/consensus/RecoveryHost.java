@@ -8,6 +8,9 @@ public interface RecoveryHost {
   /** Returns false while the disk is marked as empty, damaged or old for this tier. */
   boolean isDiskTrusted();
 
+  /** Returns whether this is tier 2, and its disk has been formatted and has yet to recover. */
+  boolean isDiskUnconfirmed();
+
   /** Returns whether a later process has taken the member over. */
   boolean isFenced();
 

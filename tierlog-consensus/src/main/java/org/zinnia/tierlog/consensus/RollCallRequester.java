@@ -85,6 +85,14 @@ final class RollCallRequester {
             || grace.hasExpired());
   }
 
+  /** Returns whether all validators knew of no certificate since the cluster's genesis. */
+  boolean confirmsEmptyLog() {
+    return certificate != null
+        && isUnanimous(certificate)
+        && config.validators().getEngine().epoch() == 0
+        && certificate.statement().highest().proposal().height() == 0;
+  }
+
   /** Each sweep starts afresh, since the repeated passes of one would address more aggregators. */
   void poll(long round) {
     if (sweep == null

@@ -146,6 +146,11 @@ final class ScriptedHost implements EngineHost, Chain {
   }
 
   @Override
+  public boolean isDiskUnconfirmed() {
+    return false;
+  }
+
+  @Override
   public boolean isFenced() {
     return isFenced;
   }

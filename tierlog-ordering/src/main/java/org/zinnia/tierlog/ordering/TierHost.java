@@ -86,6 +86,11 @@ public abstract class TierHost implements EngineHost {
   }
 
   @Override
+  public final boolean isDiskUnconfirmed() {
+    return engine.isTopLayer() && services.diskTrust().isUnconfirmed();
+  }
+
+  @Override
   public final boolean isDiskHung() {
     return services.diskMonitor().isDiskHung();
   }

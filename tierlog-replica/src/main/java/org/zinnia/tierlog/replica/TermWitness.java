@@ -40,13 +40,14 @@ final class TermWitness {
       return false;
     }
     plan = offered;
+    trust.onRecoveryPlan(offered);
     return true;
   }
 
   /** Returns whether this process knows of every term that its member has helped to start. */
   boolean canConfirmTerm() {
     return isLogComplete()
-        && (trust.isTopLayerTrusted()
+        && (trust.isIntact()
             || isOwnPromotion.test(epochs.getLatestEpoch().getStartCheckpoint())
             || (plan != null
                 && plan.containsNonce(trust.getProcessNonce())
@@ -58,7 +59,7 @@ final class TermWitness {
     return plan != null
             && plan.term() > epochs.getLatestTerm()
             && isLogComplete()
-            && plan.coversProcess(member, trust.getProcessNonce(), trust.isTopLayerTrusted())
+            && plan.coversProcess(member, trust.getProcessNonce(), trust.isIntact())
         ? plan
         : null;
   }

@@ -29,7 +29,10 @@ class ClockReferenceTest {
   void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory);
     for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
-      DataDirectory.formatWithMark(cluster.getConfig(member), cluster.getEpoch().getGenesis());
+      DataDirectory.formatWithMark(
+          cluster.getConfig(member),
+          cluster.getEpoch().getGenesis(),
+          /* allowsAbsentFounders= */ false);
     }
     startServers();
     for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {

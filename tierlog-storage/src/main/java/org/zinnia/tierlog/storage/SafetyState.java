@@ -35,6 +35,7 @@ record SafetyState(
   private static final int DOUBT_FLAG = 4;
   private static final int MARK_ID_FLAG = 8;
   private static final int NONCE_HEIGHT_FLAG = 16;
+  private static final int UNCONFIRMED_FLAG = 32;
 
   /** The size of the directory's identity in release 0.3.0. */
   private static final int IDENTITY_BYTES = 3 * Long.BYTES;
@@ -46,8 +47,15 @@ record SafetyState(
         "flags of the safety state",
         flags,
         0,
-        TOP_LAYER_FLAG | IDENTITY_FLAG | DOUBT_FLAG | MARK_ID_FLAG | NONCE_HEIGHT_FLAG);
-    RecoveryMarker marker = new RecoveryMarker((flags & TOP_LAYER_FLAG) != 0, in.readBoolean());
+        TOP_LAYER_FLAG
+            | IDENTITY_FLAG
+            | DOUBT_FLAG
+            | MARK_ID_FLAG
+            | NONCE_HEIGHT_FLAG
+            | UNCONFIRMED_FLAG);
+    RecoveryMarker marker =
+        new RecoveryMarker(
+            (flags & TOP_LAYER_FLAG) != 0, in.readBoolean(), (flags & UNCONFIRMED_FLAG) != 0);
     List<EngineState> engineStates = in.readList(Integer.MAX_VALUE, EngineState::decode);
     if ((flags & IDENTITY_FLAG) != 0) {
       var _ = in.readFixedBytes(IDENTITY_BYTES);
@@ -65,6 +73,7 @@ record SafetyState(
   public void encode(Encoder out) {
     int flags =
         (marker.topLayer() ? TOP_LAYER_FLAG : 0)
+            | (marker.isUnconfirmed() ? UNCONFIRMED_FLAG : 0)
             | (nonceHeight != 0 ? NONCE_HEIGHT_FLAG : 0)
             | (markId != 0 ? MARK_ID_FLAG : 0);
     out.writeLong(version).writeByte(flags).writeBoolean(marker.lane()).writeList(engineStates);

@@ -165,6 +165,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * @throws IllegalArgumentException if the directory is not empty
    */
   public static void format(Disk disk, Hash clusterId, int member) {
+    format(disk, clusterId, member, RecoveryMarker.NONE);
+  }
+
+  /** Does the same with {@code marker}. */
+  public static void format(Disk disk, Hash clusterId, int member, RecoveryMarker marker) {
     try (Disk.Lock _ = disk.acquireLock()) {
       List<String> names = disk.listFiles();
       if (!names.isEmpty()) {
@@ -177,7 +182,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
               new SegmentHeader(clusterId, member),
               StoreOptions.DEFAULT,
               new RecordStamp(disk.drawSecret(), 0, SafetyState.INITIAL.version()))) {
-        writer.enqueueRecord(new SafetyEntry(SafetyState.INITIAL.withMarker(RecoveryMarker.NONE)));
+        writer.enqueueRecord(new SafetyEntry(SafetyState.INITIAL.withMarker(marker)));
         writer.sync();
       }
     }

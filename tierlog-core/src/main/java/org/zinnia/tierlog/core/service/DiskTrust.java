@@ -10,6 +10,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetyStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -72,6 +73,23 @@ public final class DiskTrust {
 
   public boolean isTopLayerTrusted() {
     return !marker.topLayer();
+  }
+
+  /** Returns {@link RecoveryMarker#isUnconfirmed}. */
+  public boolean isUnconfirmed() {
+    return marker.isUnconfirmed();
+  }
+
+  /** Returns whether the disk is taken to have all that its member has signed in tier 2. */
+  public boolean isIntact() {
+    return isTopLayerTrusted() && !isUnconfirmed();
+  }
+
+  /** Reports a verified plan. One that lists an unconfirmed disk as lost decides that it is. */
+  public void onRecoveryPlan(RecoveryPlan plan) {
+    if (isUnconfirmed() && plan.containsNonce(processNonce)) {
+      setMarker(RecoveryMarker.BOTH);
+    }
   }
 
   /** Makes this process faulty: it keeps signing beside other processes of its member. */
@@ -171,6 +189,9 @@ public final class DiskTrust {
       if (stage == RecoveryStage.CERTIFICATE_ASSUMED && topLayerStage != stage) {
         termBeforePlan = getTerm(engine.epoch());
       }
+      if (stage == RecoveryStage.RESUMED_FROM_DISK && isUnconfirmed()) {
+        setTrusted(engine, true);
+      }
       topLayerStage = stage;
     }
   }
@@ -180,7 +201,7 @@ public final class DiskTrust {
     setMarker(
         engine.isTopLayer()
             ? new RecoveryMarker(!isTrusted, marker.lane())
-            : new RecoveryMarker(marker.topLayer(), !isTrusted));
+            : new RecoveryMarker(marker.topLayer(), !isTrusted, marker.isUnconfirmed()));
   }
 
   private void onRival(Proposal proposal, StartNonces.@Nullable Rival rival) {

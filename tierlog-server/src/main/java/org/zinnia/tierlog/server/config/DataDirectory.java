@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -27,8 +28,9 @@ public final class DataDirectory {
   }
 
   /**
-   * Formats a missing or empty directory, so that the replica may vote from the genesis on. Never
-   * use it to replace a lost disk: a replica that starts on an unformatted one catches up first.
+   * Formats a missing or empty directory, so that the replica may vote from the genesis on, with
+   * any quorum of the founders. Never use it to replace a lost disk: a replica that starts on an
+   * unformatted one catches up first.
    *
    * @param genesis has passed {@link Genesis#verifyKeys}, which is needed once for all members
    */
@@ -36,15 +38,22 @@ public final class DataDirectory {
     try {
       // Only the data directory of this config is used.
       writeStoreAndMark(
-          new ReplicaConfig(member, dataDirectory, dataDirectory, dataDirectory), genesis);
+          new ReplicaConfig(member, dataDirectory, dataDirectory, dataDirectory),
+          genesis,
+          /* allowsAbsentFounders= */ true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Also binds the first mark to the key file, so that no snapshot of the directory is trusted. */
-  public static void formatWithMark(ReplicaConfig config, Genesis genesis) throws IOException {
-    writeStoreAndMark(config, genesis).bindToKeys(config.keyDirectory());
+  /**
+   * Also binds the first mark to the key file, so that no snapshot of the directory is trusted.
+   *
+   * @param allowsAbsentFounders if false, the directory is {@link RecoveryMarker#UNCONFIRMED}
+   */
+  public static void formatWithMark(
+      ReplicaConfig config, Genesis genesis, boolean allowsAbsentFounders) throws IOException {
+    writeStoreAndMark(config, genesis, allowsAbsentFounders).bindToKeys(config.keyDirectory());
   }
 
   /** Migrates a directory that is its member's latest. */
@@ -86,10 +95,14 @@ public final class DataDirectory {
     }
   }
 
-  private static MarkFile writeStoreAndMark(ReplicaConfig config, Genesis genesis)
-      throws IOException {
+  private static MarkFile writeStoreAndMark(
+      ReplicaConfig config, Genesis genesis, boolean allowsAbsentFounders) throws IOException {
     Hash clusterId = genesis.computeClusterId();
-    SegmentStore.format(new FileDisk(config.dataDirectory()), clusterId, config.member());
+    SegmentStore.format(
+        new FileDisk(config.dataDirectory()),
+        clusterId,
+        config.member(),
+        allowsAbsentFounders ? RecoveryMarker.NONE : RecoveryMarker.UNCONFIRMED);
     try (SegmentStore store =
         SegmentStore.open(
             new FileDisk(config.dataDirectory()),

@@ -125,6 +125,9 @@ public final class HealthChecks {
       return Optional.of(
           "recovering in tier 2 at height "
               + status.checkpoint().height()
+              + (status.checkpoint().height() == 0
+                  ? "; a new cluster waits for all its founders"
+                  : "")
               + checkHistory(status).map(history -> "; " + history).orElse(""));
     }
     if (!status.isLaneActive()) {
