@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
@@ -23,6 +26,19 @@ final class LossConsentOptions {
   List<Integer> ignoredMembers = new ArrayList<>();
 
   @Option(
+      names = "--ignore-observer",
+      paramLabel = "ID",
+      description =
+          "Copy nothing from this standby, observer or learner, and give up whatever only it holds. Repeatable.")
+  List<Integer> ignoredFollowers = new ArrayList<>();
+
+  @Option(
+      names = "--give-up-from-index",
+      paramLabel = "I",
+      description = "Agree that saved instructions from this index on may be lost.")
+  @Nullable Long firstDiscardedIndex;
+
+  @Option(
       names = "--give-up-height",
       paramLabel = "H",
       description =
@@ -34,8 +50,23 @@ final class LossConsentOptions {
     return new LossConsent(ignoredMembers, maxDiscardedHeight);
   }
 
-  Set<Integer> getIgnoredMembers() {
-    return Set.copyOf(ignoredMembers);
+  /** Returns the ids of all replicas whose data the options give up, with or without a vote. */
+  Set<Integer> getIgnoredNodes() {
+    return Stream.concat(ignoredMembers.stream(), ignoredFollowers.stream())
+        .collect(Collectors.toSet());
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the options cover every index at risk. */
+  void checkFirstIndex(RecoverySummary summary) {
+    if (firstDiscardedIndex != null) {
+      Checks.checkRange("--give-up-from-index", firstDiscardedIndex, 0, Limits.MAX_COUNTER);
+    }
+    Checks.checkArgument(
+        !summary.mayLoseInstructions()
+            || (firstDiscardedIndex != null && firstDiscardedIndex <= summary.firstIndexAtRisk()),
+        "the recovery plan may lose saved instructions from index %d on: compare that with the indexes of your receipts. To keep more, start a replica with later data, and propose a new plan. To agree, pass --give-up-from-index %d",
+        summary.firstIndexAtRisk(),
+        summary.firstIndexAtRisk());
   }
 
   /** Throws {@link IllegalArgumentException} unless the options are exactly those of the plan. */

@@ -1,35 +1,64 @@
 package org.zinnia.tierlog.cli;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
+import org.zinnia.tierlog.protocol.api.RecoverResponse;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
-/** Calls {@code Recover} on every replica of the current epoch. */
+/** Calls {@code Recover} on every replica of the current epoch, with or without a vote. */
 final class RecoveryClient {
   /** Covers a TLS handshake with each member of the largest cluster. */
   private static final int MAX_CALL_TIMEOUT_S = 20;
 
+  /** Leaves room for the plan in a request. */
+  private static final int MAX_BOUNDARY_BYTES = Limits.MAX_BUNDLE_BYTES;
+
   private final Epoch epoch;
+  private final List<OrderCertificate> boundaries;
+  private final List<Integer> followers;
   private final TierlogClient client;
   private final long timeoutMs;
 
-  RecoveryClient(ClientOptions options, ClientContext context, Set<Integer> ignoredMembers)
-      throws IOException {
+  /** The epoch of each replica's last report. */
+  private final Map<Integer, Long> epochsByNode = new ConcurrentHashMap<>();
 
-    this.epoch = options.epochOptions.fetchLatestEpoch(context.getEpochs(), ignoredMembers);
+  RecoveryClient(ClientOptions options, ClientContext context, Epoch epoch, LossConsentOptions loss)
+      throws IOException {
+    this.epoch = epoch;
+    this.boundaries = context.getEpochs().getBoundaries(epoch.getNumber());
+    Configuration configuration = epoch.getConfiguration();
+    for (int node : loss.ignoredFollowers) {
+      Checks.checkArgument(
+          configuration.hasNode(node) && !configuration.isVoter(node),
+          "--ignore-observer is %d, expected the id of a standby, an observer or a learner of epoch %d",
+          node,
+          epoch.getNumber());
+    }
+    this.followers =
+        configuration.listNodes().stream()
+            .filter(node -> !configuration.isVoter(node) && !loss.ignoredFollowers.contains(node))
+            .toList();
     this.client = options.newClient(context).createStatusClient();
     this.timeoutMs = Math.min(options.timeoutS, MAX_CALL_TIMEOUT_S) * 1000L;
   }
@@ -38,15 +67,60 @@ final class RecoveryClient {
     return epoch;
   }
 
-  /** Returns a planner with the current reports of the replicas that answer. */
-  RecoveryPlanner createPlanner() throws IOException {
-    return new RecoveryPlanner(epoch, callReplicas(RecoverRequest.getDefaultInstance()));
+  /**
+   * Returns a planner with the current reports of the replicas that answer, and prints those
+   * without a vote that do not.
+   */
+  RecoveryPlanner createPlanner(Output output) throws IOException {
+    Map<Integer, RecoveryReport> reports =
+        callReplicas(
+            Stream.concat(epoch.getValidators().getMembers().stream(), followers.stream()).toList(),
+            _ -> RecoverRequest.getDefaultInstance());
+    List<Integer> absent = followers.stream().filter(node -> !reports.containsKey(node)).toList();
+    if (!absent.isEmpty()) {
+      output.printProgress(
+          "the standbys, observers or learners %s do not answer, and may hold later blocks"
+              .formatted(absent));
+    }
+    return new RecoveryPlanner(epoch, reports);
   }
 
-  /** Returns the reports by member, after each replica has taken {@code certificate}. */
+  /** Returns the reports by member, after each voter has taken {@code certificate}. */
   Map<Integer, RecoveryReport> submitPlan(RecoveryCertificate certificate) throws IOException {
+    ByteString encoding = WireBytes.encodeField(certificate);
     return callReplicas(
-        RecoverRequest.newBuilder().setCertificate(WireBytes.encodeField(certificate)).build());
+        epoch.getValidators().getMembers(),
+        member ->
+            RecoverRequest.newBuilder()
+                .setCertificate(encoding)
+                .addAllBoundaries(listMissingBoundaries(member))
+                .build());
+  }
+
+  /** Returns the boundaries that no voter had in its last report. */
+  List<Bytes> listFollowerBoundaries() {
+    long voterEpoch =
+        epoch.getValidators().getMembers().stream()
+            .mapToLong(member -> epochsByNode.getOrDefault(member, 0L))
+            .max()
+            .orElseThrow();
+    return boundaries.stream().skip(voterEpoch).map(OrderCertificate::toBytes).toList();
+  }
+
+  /** No voter asks an observer for boundaries, and only an observer may have the last ones. */
+  private List<ByteString> listMissingBoundaries(int member) {
+    List<ByteString> fields = new ArrayList<>();
+    long byteCount = 0;
+    for (long number = epochsByNode.getOrDefault(member, epoch.getNumber());
+        number < boundaries.size();
+        number++) {
+      fields.add(WireBytes.encodeField(boundaries.get((int) number)));
+      byteCount += fields.getLast().size();
+      if (byteCount > MAX_BOUNDARY_BYTES) {
+        return List.of();
+      }
+    }
+    return fields;
   }
 
   /** Returns once a nonce of this client has committed. Nothing proves a replica's report. */
@@ -61,16 +135,29 @@ final class RecoveryClient {
     }
   }
 
-  private Map<Integer, RecoveryReport> callReplicas(RecoverRequest request) throws IOException {
+  private static RecoveryReport decodeReport(RecoverResponse answer) {
+    return WireBytes.decodeField(answer.getReport(), RecoveryReport::decode)
+        .withLastCommit(
+            answer.getLastCommit().isEmpty()
+                ? null
+                : WireBytes.decodeField(answer.getLastCommit(), OrderCertificate::decode));
+  }
+
+  private Map<Integer, RecoveryReport> callReplicas(
+      List<Integer> nodes, IntFunction<RecoverRequest> requests) throws IOException {
     Map<Integer, RecoveryReport> reports = new ConcurrentHashMap<>();
     List<CompletableFuture<Void>> calls = new ArrayList<>();
-    for (int member : epoch.getValidators().getMembers()) {
+    for (int node : nodes) {
       calls.add(
           client
-              .recoverReplica(member, request, timeoutMs)
-              .thenApply(
-                  answer -> WireBytes.decodeField(answer.getReport(), RecoveryReport::decode))
-              .thenAccept(report -> reports.put(member, report)));
+              .recoverReplica(node, requests.apply(node), timeoutMs)
+              .thenApply(RecoveryClient::decodeReport)
+              .thenAccept(
+                  report -> {
+                    reports.put(node, report);
+                    QuorumCertificate held = report.highestHeld();
+                    epochsByNode.put(node, held == null ? 0 : held.statement().engine().epoch());
+                  }));
     }
     try {
       CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).join();

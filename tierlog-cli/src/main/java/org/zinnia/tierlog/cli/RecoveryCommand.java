@@ -5,10 +5,14 @@ import java.nio.file.Path;
 import java.time.Instant;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
 
 /** {@code tierlog recovery}. */
@@ -24,13 +28,36 @@ import picocli.CommandLine.Command;
     })
 final class RecoveryCommand {
 
+  record CheckedPlan(RecoveryPlan plan, RecoverySummary summary) {}
+
   RecoveryCommand() {}
+
+  /** Extends {@code epochs} from the replicas and from the plan file, and returns the latest. */
+  static Epoch fetchEpoch(
+      Path file, EpochChain epochs, EpochOptions options, LossConsentOptions loss)
+      throws IOException {
+    Epoch fetched = options.fetchLatestEpoch(epochs, loss.getIgnoredNodes());
+    RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
+    if (content.boundaries() != null && content.clusterId().equals(fetched.getClusterId())) {
+      try {
+        for (Bytes encoding : content.boundaries()) {
+          OrderCertificate boundary = Decoder.decodeAll(encoding, OrderCertificate::decode);
+          if (boundary.checkpoint().epoch() == epochs.getLatestEpoch().getNumber()) {
+            epochs.addBoundary(boundary);
+          }
+        }
+      } catch (DecodeException | InvalidProofException e) {
+        throw new IllegalArgumentException("recovery plan file " + file + ": " + e.getMessage(), e);
+      }
+    }
+    return epochs.getLatestEpoch();
+  }
 
   /**
    * Reads a plan, and rejects one whose certificate is not of {@code epoch}, that is postdated, or
    * that gives up other data than {@code loss} names.
    */
-  static RecoveryPlan readPlan(Path file, Epoch epoch, LossConsentOptions loss) throws IOException {
+  static CheckedPlan readPlan(Path file, Epoch epoch, LossConsentOptions loss) throws IOException {
     RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
     Checks.checkArgument(
         content.clusterId().equals(epoch.getClusterId()),
@@ -39,8 +66,13 @@ final class RecoveryCommand {
         content.clusterId(),
         epoch.getClusterId());
     RecoveryPlan plan;
+    OrderCertificate lastCommit;
     try {
       plan = Decoder.decodeAll(content.plan(), RecoveryPlan::decode);
+      lastCommit =
+          content.lastCommit() == null
+              ? null
+              : Decoder.decodeAll(content.lastCommit(), OrderCertificate::decode);
     } catch (DecodeException e) {
       throw new IllegalArgumentException("recovery plan file " + file + ": " + e.getMessage(), e);
     }
@@ -54,8 +86,14 @@ final class RecoveryCommand {
         "recovery plan file %s does not name each member of epoch %d exactly once",
         file,
         epoch.getNumber());
+    Checks.checkArgument(
+        lastCommit == null || plan.keepsCommit(lastCommit, epoch),
+        "recovery plan file %s: last_commit proves no block that the plan keeps",
+        file);
     loss.checkConsent(plan);
     plan.checkTerm(Instant.now());
-    return plan;
+    RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
+    loss.checkFirstIndex(summary);
+    return new CheckedPlan(plan, summary);
   }
 }

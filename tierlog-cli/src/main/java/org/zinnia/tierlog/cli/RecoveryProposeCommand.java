@@ -8,6 +8,8 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanFile;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,13 +36,22 @@ final class RecoveryProposeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
-      Epoch epoch = replicas.getEpoch();
+      Epoch epoch =
+          client.epochOptions.fetchLatestEpoch(context.getEpochs(), loss.getIgnoredNodes());
+      RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
 
-      RecoveryPlan plan = replicas.createPlanner().draftPlan(loss.createConsent(), Instant.now());
+      RecoveryPlanner planner = replicas.createPlanner(output);
+      RecoveryPlan plan = planner.draftPlan(loss.createConsent(), Instant.now());
+      OrderCertificate lastCommit = planner.findLastCommit(plan).orElse(null);
+      RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
+      loss.checkFirstIndex(summary);
       RecoveryPlanFile.FORMAT.write(
-          planFile, new RecoveryPlanFile(epoch.getClusterId(), plan.toBytes()));
-      RecoverySummary summary = RecoverySummary.create(plan, epoch);
+          planFile,
+          new RecoveryPlanFile(
+              epoch.getClusterId(),
+              plan.toBytes(),
+              lastCommit == null ? null : lastCommit.toBytes(),
+              replicas.listFollowerBoundaries()));
       output.printResult(summary, summary::formatText);
     }
     return ExitCodes.SUCCESS;

@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -27,11 +26,12 @@ final class RecoveryShowCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
-      Epoch epoch = replicas.getEpoch();
-      RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch, loss);
-      replicas.createPlanner().checkPlan(plan);
-      RecoverySummary summary = RecoverySummary.create(plan, epoch);
+      Epoch epoch =
+          RecoveryCommand.fetchEpoch(planFile, context.getEpochs(), client.epochOptions, loss);
+      RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
+      RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epoch, loss);
+      replicas.createPlanner(output).checkPlan(checked.plan());
+      RecoverySummary summary = checked.summary();
       output.printResult(summary, summary::formatText);
     }
     return ExitCodes.SUCCESS;

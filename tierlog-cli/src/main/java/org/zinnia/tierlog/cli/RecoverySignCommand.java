@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
-import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,11 +25,15 @@ final class RecoverySignCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Epoch epoch =
-        signer.epochOptions.fetchLatestEpoch(
-            EpochOptions.createChain(signer.cluster.readGenesis()), loss.getIgnoredMembers());
-    RecoveryPlan plan = RecoveryCommand.readPlan(planFile, epoch, loss);
-    RecoverySummary summary = RecoverySummary.create(plan, epoch);
-    signer.writeSignature(epoch, Member::voteKey, epoch.getValidators().createMessage(plan));
+        RecoveryCommand.fetchEpoch(
+            planFile,
+            EpochOptions.createChain(signer.cluster.readGenesis()),
+            signer.epochOptions,
+            loss);
+    RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epoch, loss);
+    RecoverySummary summary = checked.summary();
+    signer.writeSignature(
+        epoch, Member::voteKey, epoch.getValidators().createMessage(checked.plan()));
     output.printResult(summary, () -> summary.formatText() + "signed as member " + signer.member);
     return ExitCodes.SUCCESS;
   }

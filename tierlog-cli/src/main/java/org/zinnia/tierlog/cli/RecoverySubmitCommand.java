@@ -35,12 +35,13 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (ClientContext context = client.createContext()) {
-      RecoveryClient replicas = new RecoveryClient(client, context, loss.getIgnoredMembers());
-      Epoch epoch = replicas.getEpoch();
+      Epoch epoch =
+          RecoveryCommand.fetchEpoch(planFile, context.getEpochs(), client.epochOptions, loss);
+      RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
       RecoveryCertificate certificate =
           assembleCertificate(
-              epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch, loss));
-      replicas.createPlanner().checkPlan(certificate.statement());
+              epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch, loss).plan());
+      replicas.createPlanner(output).checkPlan(certificate.statement());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
       replicas.checkLogCommits();
       output.printResult(

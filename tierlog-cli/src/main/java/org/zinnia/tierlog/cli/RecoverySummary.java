@@ -2,10 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * What a member reads before it signs a recovery plan.
@@ -13,6 +15,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
  * @param digest of the signed bytes, which members compare outside tierlog
  * @param toleratedLiarCount how many intact members may lie without any loss; negative if saved
  *     instructions can be lost although none does
+ * @param firstIndexAtRisk the plan keeps every instruction below this index
  */
 record RecoverySummary(
     String digest,
@@ -23,8 +26,12 @@ record RecoverySummary(
     List<Integer> lostMembers,
     List<Integer> absentMembers,
     long maxDiscardedHeight,
-    int toleratedLiarCount) {
-  static RecoverySummary create(RecoveryPlan plan, Epoch epoch) {
+    int toleratedLiarCount,
+    long firstIndexAtRisk,
+    boolean mayLoseInstructions) {
+  /** Takes a commit that the plan keeps, or null for the boundary before {@code epoch}. */
+  static RecoverySummary create(
+      RecoveryPlan plan, @Nullable OrderCertificate lastCommit, Epoch epoch) {
     ValidatorSet validators = epoch.getValidators();
     List<Integer> lostMembers =
         plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
@@ -37,7 +44,9 @@ record RecoverySummary(
         lostMembers,
         plan.consent().ignoredMembers(),
         plan.consent().maxDiscardedHeight(),
-        plan.intactMembers().size() + validators.getQuorum() - validators.getSize() - 1);
+        plan.countToleratedLiars(validators),
+        (lastCommit == null ? epoch.getStartCheckpoint() : lastCommit.checkpoint()).logSize(),
+        plan.mayLoseInstructions(validators));
   }
 
   String formatText() {
@@ -48,7 +57,7 @@ record RecoverySummary(
             : toleratedLiarCount >= 0
                 ? "That is certain if at most %d of the intact members lie or were rolled back with their marks."
                     .formatted(toleratedLiarCount)
-                : "Too few members are intact to show that. Check that no receipt of yours has a greater height.";
+                : "Too few members are intact to show that.";
     return """
         recovery plan %s
         drafted at %s, which must be after any earlier plan
@@ -57,6 +66,7 @@ record RecoverySummary(
         ignored, with whatever only they hold: members %s
         It resumes epoch %d from block %d, and assumes that no later block was committed.
         %s
+        It keeps every instruction below index %d. Compare that with the indexes of your receipts.
         If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.
         """
         .formatted(
@@ -67,6 +77,7 @@ record RecoverySummary(
             absentMembers,
             epoch,
             height,
-            evidence);
+            evidence,
+            firstIndexAtRisk);
   }
 }

@@ -119,6 +119,41 @@ class GovernanceCommandsTest {
     verifyOffline(first, last);
   }
 
+  /** Bug 1021: the only intact disk was down during the second payment. */
+  @Test
+  void everyStepOfAPlanThatMayLoseAReceiptNamesItsIndexAndNeedsConsent() throws Exception {
+    TierlogClient client = connect(context, 0);
+    pay(client, 0, 1).join();
+    waitForHeight(3, cluster.getServer(0).getStatus().checkpoint().height() + 4);
+    cluster.stopReplica(3);
+    long lostIndex = pay(client, 0, 1).join().getIndex();
+    for (int member = 0; member < 3; member++) {
+      cluster.stopReplica(member);
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+    }
+    for (int member = 0; member < 4; member++) {
+      cluster.startReplica(member);
+    }
+    Path plan = directory.resolve("plan.json");
+    String refusal = "may lose saved instructions from index " + lostIndex;
+    String consent = "--give-up-from-index " + lostIndex + " ";
+
+    assertThat(runRecovery("propose", 0, "client", "--out " + plan).err()).contains(refusal);
+    assertThat(plan).doesNotExist();
+    runRecovery("propose", 0, "client", consent + "--out " + plan).assertSuccess();
+
+    Path signature = directory.resolve("signature");
+    for (String options : List.of("", "--give-up-from-index " + (lostIndex + 1) + " ")) {
+      assertThat(runRecovery("show", 1, "client", options + plan).err()).contains(refusal);
+      assertThat(runRecovery("sign", 1, "vote", options + "--out " + signature + " " + plan).err())
+          .contains(refusal);
+      assertThat(runRecovery("submit", 1, "client", options + plan + " " + signature).err())
+          .contains(refusal);
+    }
+    assertThat(runRecovery("sign", 1, "vote", consent + "--out " + signature + " " + plan).out())
+        .contains("keeps every instruction below index " + lostIndex);
+  }
+
   /** Bug 6: every proposal with the default validity had already expired. */
   @Test
   void aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime() throws Exception {
@@ -164,15 +199,15 @@ class GovernanceCommandsTest {
     waitForHeight(1, discardedHeight + 2);
     swapDataDirectories(others);
     Path plan = directory.resolve("plan.json");
-    runRecovery("propose", 1, "client", "--ignore-member 0 --out " + plan).assertSuccess();
+    String loss = "--ignore-member 0 --give-up-from-index 0 ";
+    runRecovery("propose", 1, "client", loss + "--out " + plan).assertSuccess();
     String files = plan.toString();
     for (int member : others) {
       Path signature = directory.resolve("plan-signature-" + member);
-      runRecovery("sign", member, "vote", "--ignore-member 0 --out " + signature + " " + plan)
-          .assertSuccess();
+      runRecovery("sign", member, "vote", loss + "--out " + signature + " " + plan).assertSuccess();
       files += " " + signature;
     }
-    runRecovery("submit", 1, "client", "--ignore-member 0 " + files).assertSuccess();
+    runRecovery("submit", 1, "client", loss + files).assertSuccess();
     // Its process commits discarded blocks first, like one that was only paused.
     swapDataDirectories(others);
     cluster.startReplica(0);

@@ -18,7 +18,7 @@ class IgnoredMemberTest extends ClientCommandsTestBase {
     cluster.endEpoch();
     cluster.restoreLog(backup, 1);
     String options =
-        "--genesis @genesis.json --member 0 --key @client.key --ignore-member 0 --give-up-height 100";
+        "--genesis @genesis.json --member 0 --key @client.key --give-up-from-index 0 --ignore-member 0 --give-up-height 100";
 
     // The members that a command asks are random.
     for (int attempt = 0; attempt < 4; attempt++) {
@@ -30,7 +30,8 @@ class IgnoredMemberTest extends ClientCommandsTestBase {
   /** Bug 470: a lying proposer writes the same plan for an intact member that is offline. */
   @Test
   void showRefusesAPlanThatListsAnOfflineMemberAsLost() throws Exception {
-    String options = " --genesis @genesis.json --member 0 --key @client.key ";
+    String options =
+        " --genesis @genesis.json --member 0 --key @client.key --give-up-from-index 0 ";
     assertExit(execute("recovery propose" + options + "--out @plan"), 0, "");
 
     cluster.stopReplica(3);
@@ -42,7 +43,8 @@ class IgnoredMemberTest extends ClientCommandsTestBase {
   @Test
   void everyStepRefusesUnlessItNamesTheOfflineMember() throws Exception {
     cluster.stopReplica(3);
-    String options = " --genesis @genesis.json --member 0 --key @client.key ";
+    String options =
+        " --genesis @genesis.json --member 0 --key @client.key --give-up-from-index 0 ";
 
     assertExit(
         execute("recovery propose" + options + "--out @plan"), 2, "members [3] do not answer");

@@ -7,7 +7,8 @@ import org.zinnia.tierlog.protocol.crypto.KeyFile;
 
 /** Bug 471: every replica reports a trusted disk as soon as it has received the plan. */
 class RecoverySubmitTest extends ClientCommandsTestBase {
-  private static final String OPTIONS = " --genesis @genesis.json --member 0 --key @client.key ";
+  private static final String OPTIONS =
+      " --genesis @genesis.json --member 0 --key @client.key --give-up-from-index 0 ";
 
   private String submitCommand = "recovery submit" + OPTIONS + "@plan";
 
@@ -26,7 +27,7 @@ class RecoverySubmitTest extends ClientCommandsTestBase {
           FakeCluster.getVoteSecret(member));
       assertExit(
           execute(
-              "recovery sign --genesis @genesis.json --member %d --key @vote-%d --out @signature-%d @plan"
+              "recovery sign --genesis @genesis.json --member %d --key @vote-%d --give-up-from-index 0 --out @signature-%d @plan"
                   .formatted(member, member, member)),
           0,
           "signed");

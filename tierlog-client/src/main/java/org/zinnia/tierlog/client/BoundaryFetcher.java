@@ -85,10 +85,27 @@ public final class BoundaryFetcher {
 
   /**
    * Like {@link #fetchLatest}, but asks all except {@code ignoredMembers}. After a loss of disks,
-   * only one may have the last boundary.
+   * only one may have the last boundary, so it asks standbys, observers and learners too.
    */
   public static boolean fetchFromAll(EpochChain epochs, Set<Integer> ignoredMembers) {
-    return fetchFromMembers(epochs, ignoredMembers, Goal.ALL_MEMBERS);
+    Set<Address> askedFollowers = new HashSet<>();
+    while (true) {
+      boolean hasAnswers = fetchFromMembers(epochs, ignoredMembers, Goal.ALL_MEMBERS);
+      Epoch latest = epochs.getLatestEpoch();
+      Configuration configuration = latest.getConfiguration();
+      var _ =
+          configuration.listNodes().stream()
+              .filter(id -> !configuration.isVoter(id) && !ignoredMembers.contains(id))
+              .map(id -> configuration.getMember(id).clientAddress())
+              .filter(askedFollowers::add)
+              .gather(
+                  Gatherers.mapConcurrent(
+                      MAX_CONCURRENT_CALLS, address -> fetchBoundaries(epochs, address)))
+              .toList();
+      if (epochs.getLatestEpoch().getStartCheckpoint().equals(latest.getStartCheckpoint())) {
+        return hasAnswers;
+      }
+    }
   }
 
   /**
@@ -126,7 +143,11 @@ public final class BoundaryFetcher {
       if (addresses.isEmpty()) {
         // A standby's answer does not count, but may show that it has become the voting site.
         configuration.listNodes().stream()
-            .filter(id -> NodeIds.isStandby(id) && !ignoredMembers.contains(NodeIds.getOwner(id)))
+            .filter(
+                id ->
+                    NodeIds.isStandby(id)
+                        && !ignoredMembers.contains(id)
+                        && !ignoredMembers.contains(NodeIds.getOwner(id)))
             .map(id -> configuration.getMember(id).clientAddress())
             .filter(address -> !asked.contains(address))
             .forEach(addresses::add);

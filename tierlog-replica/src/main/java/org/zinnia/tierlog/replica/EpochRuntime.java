@@ -115,7 +115,12 @@ final class EpochRuntime {
    * run.
    */
   boolean isVoter() {
-    return !isDemoted && epoch.getValidators().contains(self);
+    return !isDemoted && isValidator();
+  }
+
+  /** Returns whether the replica votes in this epoch, or has done so until it was demoted. */
+  boolean isValidator() {
+    return epoch.getValidators().contains(self);
   }
 
   /** Reports that a later boundary has made this replica a standby. */

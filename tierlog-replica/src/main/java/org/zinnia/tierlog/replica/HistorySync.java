@@ -18,15 +18,19 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.TopLayer;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.Backfill;
 import org.zinnia.tierlog.replica.sync.FeedFollower;
 import org.zinnia.tierlog.replica.sync.FeedServer;
 import org.zinnia.tierlog.replica.sync.HistoryServer;
+import org.zinnia.tierlog.replica.sync.IntactPrefixReader;
 import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.replica.sync.SnapshotFetcher;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
+import org.zinnia.tierlog.replica.sync.TipCertificates;
 
 /**
  * Exchanges committed history with peers: it serves them, follows them, loads snapshots and
@@ -44,6 +48,7 @@ final class HistorySync {
   private final NodeIdentity identity;
   private final SyncOptions options;
   private final Deadline nextEpochProbe;
+  private final TipCertificates tips = new TipCertificates();
 
   HistorySync(
       TierServices services,
@@ -67,6 +72,7 @@ final class HistorySync {
             network,
             epochs.getLatestEpoch().getParameters(),
             states,
+            tips,
             options);
     this.snapshotFetcher =
         new SnapshotFetcher(
@@ -91,11 +97,18 @@ final class HistorySync {
             options);
     this.options = options;
     this.identity = new NodeIdentity(services.keys(), epochs);
-    this.feed = new FeedServer(clock, epochs, store, listener, network, identity, options);
+    this.feed = new FeedServer(clock, epochs, store, listener, network, identity, tips, options);
 
     this.follower =
         new FeedFollower(
-            clock, network, services.random(), store, services.misbehavior(), identity, options);
+            clock,
+            network,
+            services.random(),
+            store,
+            services.misbehavior(),
+            identity,
+            tips,
+            options);
     this.nextEpochProbe = new Deadline(clock);
   }
 
@@ -120,7 +133,14 @@ final class HistorySync {
             .contains(envelope.sender());
   }
 
-  void onCommitted(CommittedBlock block) {
+  void onCommitted(CommittedBlock block, TopLayer topLayer) {
+    QuorumCertificate commit = block.certificate();
+    if (commit != null) {
+      for (Proposal next : topLayer.getUncommittedBlocks(block.getHeight(), commit.getProposal())) {
+        tips.addCertificate(block.proposal().getRef(), next.getJustify());
+      }
+    }
+    tips.onCommitted(block.getHeight());
     history.onCommitted(block);
     feed.onCommitted(block);
   }
@@ -214,7 +234,7 @@ final class HistorySync {
           feed.serveBatches(sender, request, runtime.isVoter() && runtime.isLeading());
       case SyncMessage.FollowResponse response
           when !runtime.isVoter() && store.getSalvage().getTipLag() == 0 -> {
-        follower.onBlocks(sender, response.blocks(), runtime.getEpoch(), runtime.getTopLayer());
+        follower.onBlocks(sender, response, runtime.getEpoch(), runtime.getTopLayer());
         yield true;
       }
       case SyncMessage.HashedBatch batch -> follower.onBatch(sender, batch, runtime.getEpoch());
@@ -231,6 +251,9 @@ final class HistorySync {
     switch (message) {
       case PeerMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
+      case PeerMessage.BlockRequest request
+          when !runtime.isValidator() && IntactPrefixReader.isPrefixComplete(store) ->
+          history.servePrefixBlocks(sender, request);
       case PeerMessage.BlockRequest request
           when request.blockHeight() < store.getCommittedHeight() ->
           history.serveCommittedBlocks(sender, request);

@@ -382,8 +382,8 @@ public final class Replica {
   }
 
   public RecoveryReport createRecoveryReport() {
-    RecoveryReport report = runtime.getTopLayer().createRecoveryReport();
-    return isRestoringTip ? terms.createDamagedTipReport(report) : report;
+    return new RecoveryReporter(epochs, store, diskTrust, sync.getServer())
+        .createReport(runtime, isRestoringTip);
   }
 
   /** Delivers a plan that has passed {@link RecoveryCertificate#verify}. */
@@ -678,7 +678,7 @@ public final class Replica {
         caughtUpAtMs = clockMonitor.getMonotonicMs();
         clockMonitor.onCommitted(block.getCheckpoint().timestampMs());
       }
-      sync.onCommitted(block);
+      sync.onCommitted(block, runtime.getTopLayer());
       executedStates.onCommitted(block.getCheckpoint());
       listener.onCommitted(block);
       entry.onCommitted(block, isCurrent);
@@ -722,6 +722,7 @@ public final class Replica {
   private void dispatch(Envelope envelope) {
     Epoch latest = epochs.getLatestEpoch();
     if (identity.isFollower(envelope.sender())
+        && !terms.getPlanSources().acceptMessage(envelope)
         && !InboundFilter.isAllowedFromFollower(envelope, latest.getNumber())
         && !sync.isAnswerOfSource(envelope)) {
       return;

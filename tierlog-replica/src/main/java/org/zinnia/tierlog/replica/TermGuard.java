@@ -1,12 +1,9 @@
 package org.zinnia.tierlog.replica;
 
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -16,21 +13,19 @@ import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
-import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
-import org.zinnia.tierlog.replica.sync.IntactPrefixReader;
 
 /** Keeps a replica on the log of the latest term, and gives recovery plans to its engine. */
 final class TermGuard {
   private final EpochChain epochs;
-  private final ReplicaStore store;
   private final DiscardedLogFilter filter;
   private final OwnLogCheck ownLogCheck;
   private final TermExchange exchange;
   private final TermLease lease;
   private final TermWitness witness;
+  private final PlanSources planSources;
 
   /** The latest term that the log has been compared with. */
   private long checkedTerm;
@@ -46,13 +41,17 @@ final class TermGuard {
       Predicate<Checkpoint> isOwnPromotion) {
     StepClock clock = services.clock();
     this.epochs = epochs;
-    this.store = store;
     this.filter = new DiscardedLogFilter(epochs, store);
     this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, filter);
     this.witness = new TermWitness(epochs, store, services.diskTrust(), isOwnPromotion);
+    this.planSources = new PlanSources(services.outbox(), witness);
     this.exchange =
         new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter, witness);
     this.lease = new TermLease(epochs, clock, services.outbox(), witness);
+  }
+
+  PlanSources getPlanSources() {
+    return planSources;
   }
 
   DiscardedLogFilter getFilter() {
@@ -98,6 +97,7 @@ final class TermGuard {
    * whether the term is new.
    */
   boolean followLatestTerm(TopLayer topLayer) {
+    planSources.followPlan();
     long term = epochs.getLatestTerm();
     if (term == checkedTerm) {
       return false;
@@ -147,23 +147,5 @@ final class TermGuard {
                 snapshot.boundaries().stream().map(OrderCertificate::certificate),
                 Stream.of(block.getJustify()))
             .anyMatch(runtime.getTopLayer().getEngine()::isGivenUp);
-  }
-
-  /** Corrects the engine's {@code report} while damage has cut blocks off the end of the log. */
-  RecoveryReport createDamagedTipReport(RecoveryReport report) {
-    // The engine is that of the genesis. Without its stored lock, the disk vouches for nothing.
-    // Above a detached boundary, either tier's lock shows that the disk has a later epoch.
-    long epoch = store.getBoundaries().size();
-    Optional<EngineState> stored =
-        store.getSalvage().listEngineStates().stream()
-            .filter(state -> state.getEngine().isTopLayer() || state.getEngine().epoch() > epoch)
-            .max(Comparator.comparing(state -> state.getEngine().isTopLayer()));
-    return new RecoveryReport(
-        report.nonce(),
-        report.isDiskTrusted()
-            && stored.filter(state -> state.getEngine().epoch() == epoch).isPresent(),
-        stored.map(EngineState::lock).orElse(report.highest()),
-        IntactPrefixReader.findPlanBase(store, epochs.getEpoch(epoch)),
-        store.getCommittedHeight() + store.getSalvage().getTipLag());
   }
 }

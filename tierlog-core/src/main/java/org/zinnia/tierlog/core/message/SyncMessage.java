@@ -69,8 +69,13 @@ public sealed interface SyncMessage extends Encodable {
     }
   }
 
-  /** Answers a {@link FollowRequest}. */
-  record FollowResponse(Blocks blocks) implements SyncMessage {}
+  /**
+   * Answers a {@link FollowRequest}.
+   *
+   * @param tipCertificate certifies the last block itself, so that a recovery plan can start there
+   */
+  record FollowResponse(Blocks blocks, @Nullable QuorumCertificate tipCertificate)
+      implements SyncMessage {}
 
   /** Asks for the committed blocks above {@code height}, within one epoch. */
   record BlocksRequest(long height) implements Request {

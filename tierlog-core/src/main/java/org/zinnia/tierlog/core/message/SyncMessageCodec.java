@@ -67,7 +67,10 @@ final class SyncMessageCodec {
       case BlocksRequest m -> out.writeByte(BLOCKS_REQUEST).writeLong(m.height());
       case Blocks m -> writeFields(out.writeByte(BLOCKS), m);
       case SyncMessage.FollowRequest m -> out.writeByte(FOLLOW_REQUEST).writeLong(m.height());
-      case SyncMessage.FollowResponse m -> writeFields(out.writeByte(FOLLOW_RESPONSE), m.blocks());
+      case SyncMessage.FollowResponse m -> {
+        writeFields(out.writeByte(FOLLOW_RESPONSE), m.blocks());
+        out.writeOptional(m.tipCertificate());
+      }
       case BatchesRequest m -> writeFields(out.writeByte(BATCHES_REQUEST), m);
       case OrderedBatch m -> out.writeByte(ORDERED_BATCH).write(m.proposal()).writeBytes(m.body());
       case RunsRequest m -> writeFields(out.writeByte(RUNS_REQUEST), m);
@@ -132,7 +135,9 @@ final class SyncMessageCodec {
       case BLOCKS_REQUEST -> new BlocksRequest(in.readLong());
       case BLOCKS -> decodeBlocks(in);
       case FOLLOW_REQUEST -> new SyncMessage.FollowRequest(in.readLong());
-      case FOLLOW_RESPONSE -> new SyncMessage.FollowResponse(decodeBlocks(in));
+      case FOLLOW_RESPONSE ->
+          new SyncMessage.FollowResponse(
+              decodeBlocks(in), in.readOptional(QuorumCertificate::decode));
       case BATCHES_REQUEST -> readBatchesRequest(in);
       case ORDERED_BATCH ->
           new OrderedBatch(Proposal.decode(in, false), in.readBytes(Limits.MAX_BATCH_BYTES));

@@ -21,6 +21,7 @@ public final class Outbox {
   private final Network network;
   private final StepClock clock;
   private final Deque<Envelope> loopback = new ArrayDeque<>();
+  private List<Integer> planSources = List.of();
 
   public Outbox(int self, Network network, StepClock clock) {
     this.self = self;
@@ -36,6 +37,17 @@ public final class Outbox {
   /** Returns the id of this process in its current epoch: a member's, or an observer's. */
   public int getSelf() {
     return self;
+  }
+
+  public void setPlanSources(List<Integer> followers) {
+    planSources = followers;
+  }
+
+  /**
+   * Returns the replicas without a vote that pulls may address while a recovery plan is pending.
+   */
+  public List<Integer> getPlanSources() {
+    return planSources;
   }
 
   public void send(int member, PeerMessage message) {

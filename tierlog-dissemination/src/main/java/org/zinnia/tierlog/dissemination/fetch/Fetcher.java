@@ -167,7 +167,12 @@ public final class Fetcher {
     boolean isRetryingQuickly = failureCount < MAX_QUICK_RETRIES;
     List<Integer> candidates =
         likelyHolders.stream().filter(peer -> peer != outbox.getSelf()).toList();
-    if (candidates.stream().allMatch(this::isAvoided)
+    List<Integer> planSources = outbox.getPlanSources();
+    if (failureCount == 0 && planSources.contains(lastHelpfulPeer)) {
+      candidates = List.of(lastHelpfulPeer);
+    } else if (failureCount % 3 == 1 && !planSources.isEmpty()) {
+      candidates = samplePeers(planSources, NONE);
+    } else if (candidates.stream().allMatch(this::isAvoided)
         || !(isRetryingQuickly || failureCount % 3 == 0)) {
       candidates =
           failureCount == 0 && lastHelpfulPeer != NONE && !isAvoided(lastHelpfulPeer)

@@ -95,7 +95,10 @@ final class SimulatedOperators {
                 .orElseThrow());
     Map<Integer, RecoveryReport> reports =
         reporters.stream()
-            .collect(Collectors.toMap(Machine::getMember, Machine::createRecoveryReport));
+            .collect(
+                Collectors.toMap(
+                    machine -> epoch.getConfiguration().getNodeId(machine.getSiteId()),
+                    Machine::createRecoveryReport));
     List<Integer> absentMembers =
         epoch.getValidators().getMembers().stream()
             .filter(member -> !reports.containsKey(member))

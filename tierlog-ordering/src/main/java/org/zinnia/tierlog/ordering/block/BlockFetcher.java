@@ -79,7 +79,7 @@ final class BlockFetcher {
       // Any other old certificate would cost a pairing, and bring the log no further.
       if ((isConnected || committed.height() > getKnownHeight())
           && !inbox.hasCommit(committed)
-          && engine.verifyCertificate(sender, certificate)) {
+          && verifyCertificate(sender, certificate)) {
         inbox.addCommit(certificate);
       }
       if (isConnected && inbox.hasCommit(committed)) {
@@ -95,6 +95,19 @@ final class BlockFetcher {
       isComplete = tip.height() >= getKnownHeight();
     }
     fetcher.onAnswerEnd(sender, isComplete);
+  }
+
+  /** The engine takes messages only from validators, and a plan's source has no vote. */
+  private boolean verifyCertificate(int sender, QuorumCertificate certificate) {
+    if (epoch.getValidators().contains(sender)) {
+      return engine.verifyCertificate(sender, certificate);
+    }
+    boolean isValid =
+        !engine.isGivenUp(certificate) && epoch.getValidators().verifyCertificate(certificate);
+    if (isValid) {
+      engine.onVerifiedCertificate(certificate);
+    }
+    return isValid;
   }
 
   void onConnectionLost(int member) {

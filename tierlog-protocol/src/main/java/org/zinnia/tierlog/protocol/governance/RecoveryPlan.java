@@ -9,13 +9,16 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
@@ -82,6 +85,28 @@ public record RecoveryPlan(
   /** Returns the height of the block that the log resumes from. */
   public long getHeight() {
     return certificate.getProposal().height();
+  }
+
+  /**
+   * Returns how many of the intact members may lie without any loss. It is negative if saved
+   * instructions can be lost although none does.
+   */
+  public int countToleratedLiars(ValidatorSet validators) {
+    return intactMembers.size() + validators.getQuorum() - validators.getSize() - 1;
+  }
+
+  /** Returns whether the plan may give up a saved instruction although no member lies. */
+  public boolean mayLoseInstructions(ValidatorSet validators) {
+    return countToleratedLiars(validators) < 0 || consent.maxDiscardedHeight() > 0;
+  }
+
+  /**
+   * Returns whether {@code commit} proves a block of {@code epoch} that the plan keeps. Every
+   * certificate that ranks no lower than a committed block's extends that block.
+   */
+  public boolean keepsCommit(OrderCertificate commit, Epoch epoch) {
+    Rank rank = new Rank(commit.certificate().getView(), commit.checkpoint().height());
+    return !rank.isAbove(certificate.getRank()) && commit.verify(epoch);
   }
 
   /** Returns whether each validator is named exactly once: as intact, as lost or as ignored. */

@@ -7,14 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan.LostReplica;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /** Drafts a {@link RecoveryPlan} from the replicas' reports, and checks one against them. */
 public final class RecoveryPlanner {
@@ -28,20 +32,39 @@ public final class RecoveryPlanner {
    */
   private final Map<Integer, RecoveryReport> validReports;
 
-  public RecoveryPlanner(Epoch epoch, Map<Integer, RecoveryReport> reportsByMember) {
+  /** The valid reports of the standbys, observers and learners that are in the epoch. */
+  private final Map<Integer, RecoveryReport> reportsByFollower;
+
+  /** Takes the reports by node id, of voters and of replicas without a vote. */
+  public RecoveryPlanner(Epoch epoch, Map<Integer, RecoveryReport> reportsByNode) {
     this.epoch = epoch;
     this.validators = epoch.getValidators();
-    this.reportsByMember = new TreeMap<>(reportsByMember);
+    this.reportsByMember = new TreeMap<>(reportsByNode);
     this.reportsByMember.keySet().retainAll(validators.getMembers());
     this.validReports = new TreeMap<>(this.reportsByMember);
-    validReports
-        .values()
-        .removeIf(
-            report ->
-                !Stream.concat(Stream.of(report.highest()), Stream.ofNullable(report.highestHeld()))
-                    .distinct()
-                    .filter(this::isOfEpoch)
-                    .allMatch(validators::verifyCertificate));
+    validReports.values().removeIf(report -> !isValid(report));
+    this.reportsByFollower = new TreeMap<>(reportsByNode);
+    reportsByFollower.keySet().removeIf(validators::contains);
+    reportsByFollower.values().removeIf(report -> !isOfEpoch(report.highest()) || !isValid(report));
+  }
+
+  private boolean isValid(RecoveryReport report) {
+    return Stream.concat(Stream.of(report.highest()), Stream.ofNullable(report.highestHeld()))
+        .distinct()
+        .filter(this::isOfEpoch)
+        .allMatch(validators::verifyCertificate);
+  }
+
+  /**
+   * Returns the highest reported commit that {@code plan} keeps. The certified blocks above it may
+   * have lost a view change, so their indexes may have gone to other instructions.
+   */
+  public Optional<OrderCertificate> findLastCommit(RecoveryPlan plan) {
+    return Stream.concat(validReports.values().stream(), reportsByFollower.values().stream())
+        .flatMap(report -> Stream.ofNullable(report.lastCommit()))
+        .sorted(Comparator.comparingLong(commit -> -commit.checkpoint().height()))
+        .filter(commit -> plan.keepsCommit(commit, epoch))
+        .findFirst();
   }
 
   /**
@@ -81,7 +104,7 @@ public final class RecoveryPlanner {
         intactMembers.size());
     checkNoAbsentMember(reports.keySet(), consent);
     QuorumCertificate base =
-        reports.values().stream()
+        Stream.concat(reports.values().stream(), reportsByFollower.values().stream())
             .flatMap(report -> Stream.ofNullable(report.highestHeld()))
             .filter(this::isOfEpoch)
             .max(Comparator.comparing(QuorumCertificate::getRank))
@@ -111,6 +134,7 @@ public final class RecoveryPlanner {
    */
   public void checkPlan(RecoveryPlan plan) {
     checkNoLaterEpoch(plan.consent());
+    reportsByFollower.forEach((node, report) -> checkFollower(plan, node, report));
     checkDiscardedHeight(plan);
     reportsByMember.forEach(
         (member, report) ->
@@ -140,6 +164,28 @@ public final class RecoveryPlanner {
                 >= validators.getQuorum(),
         "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
         restartedMembers);
+  }
+
+  /** A replica without a vote has only committed blocks, and counts only for what it proves. */
+  private void checkFollower(RecoveryPlan plan, int node, RecoveryReport report) {
+    Checks.checkArgument(
+        report.highestHeld() == null || !plan.isExceededBy(report.highestHeld()),
+        "%s holds blocks above height %d, where the recovery plan resumes: propose a new plan, or give up all its data with --ignore-observer %d",
+        NodeIds.formatNode(node),
+        plan.getHeight(),
+        node);
+    QuorumCertificate highest = report.highest();
+    if (highest.isCommit() && highest.getView().getTerm() < plan.term()) {
+      long height = highest.getCommitted().height();
+      Checks.checkArgument(
+          !new Rank(highest.getView(), height).isAbove(plan.certificate().getRank())
+              || height <= plan.consent().maxDiscardedHeight(),
+          "%s shows that block %d is committed, but cannot supply it with its certificate, and the recovery plan resumes at height %d: start another holder, or restore a later backup, and propose a new plan. To lose those blocks instead, propose with --give-up-height %d",
+          NodeIds.formatNode(node),
+          height,
+          plan.getHeight(),
+          height);
+    }
   }
 
   /** Only the height in the plan's consent covers the blocks above a replica's damage. */

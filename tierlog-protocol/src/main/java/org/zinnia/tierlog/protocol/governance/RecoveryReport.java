@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * What one replica says of its state in tier 2, from which a {@link RecoveryPlan} is drafted.
@@ -16,22 +17,38 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  * @param highest the highest quorum certificate that it knows, which is at least its lock
  * @param highestHeld the highest one whose block it can supply, with all data
  * @param logHeight the height that its log has, or had before damage. Nothing proves it
+ * @param lastCommit of a block at or shortly below that of {@code highestHeld}. It is no part of
+ *     the encoding, and has a field of its own in the API
  */
 public record RecoveryReport(
     Nonce nonce,
     boolean isDiskTrusted,
     QuorumCertificate highest,
     @Nullable QuorumCertificate highestHeld,
-    long logHeight)
+    long logHeight,
+    @Nullable OrderCertificate lastCommit)
     implements Encodable {
   public RecoveryReport {
     Checks.checkRange("logHeight", logHeight, 0, Limits.MAX_COUNTER);
+  }
+
+  public RecoveryReport(
+      Nonce nonce,
+      boolean isDiskTrusted,
+      QuorumCertificate highest,
+      @Nullable QuorumCertificate highestHeld,
+      long logHeight) {
+    this(nonce, isDiskTrusted, highest, highestHeld, logHeight, null);
   }
 
   /** Creates the report of an engine, which knows neither lower certificates nor the log. */
   public RecoveryReport(
       Nonce nonce, boolean isDiskTrusted, QuorumCertificate highest, boolean holdsProposal) {
     this(nonce, isDiskTrusted, highest, holdsProposal ? highest : null, 0);
+  }
+
+  public RecoveryReport withLastCommit(@Nullable OrderCertificate commit) {
+    return new RecoveryReport(nonce, isDiskTrusted, highest, highestHeld, logHeight, commit);
   }
 
   /** Returns whether the replica can supply only the blocks below damage, and so cannot vote. */

@@ -50,6 +50,7 @@ public final class FeedFollower {
   private final MisbehaviorRecord misbehavior;
   private final CommitVerifier verifier;
   private final FeedSources sources;
+  private final TipCertificates tips;
   private final Deadline blocksDeadline;
   private final Deadline batchesDeadline;
   private final Deadline nextCheck;
@@ -75,7 +76,9 @@ public final class FeedFollower {
       ReplicaStore store,
       MisbehaviorRecord misbehavior,
       NodeIdentity identity,
+      TipCertificates tips,
       SyncOptions options) {
+    this.tips = tips;
     this.clock = clock;
     this.network = network;
     this.store = store;
@@ -123,7 +126,9 @@ public final class FeedFollower {
     }
   }
 
-  public void onBlocks(int sender, SyncMessage.Blocks answer, Epoch epoch, TopLayer topLayer) {
+  public void onBlocks(
+      int sender, SyncMessage.FollowResponse response, Epoch epoch, TopLayer topLayer) {
+    SyncMessage.Blocks answer = response.blocks();
     boolean isRequested =
         sender == getSource()
             && new SyncMessage.FollowRequest(answer.height()).equals(blockRequest);
@@ -144,6 +149,10 @@ public final class FeedFollower {
         && !hasBoundary()
         && answer.blocks().getLast().getEngine().epoch() == epoch.getNumber()) {
       addBlocks(sender, answer, epoch, topLayer);
+      if (getKnownHeight(topLayer) == endHeight) {
+        tips.addCertificate(
+            downloads.getLast().getBlock().proposal().getRef(), response.tipCertificate());
+      }
     }
     if (isRequested && getKnownHeight(topLayer) > answer.height()) {
       blockRequest = null;
@@ -179,6 +188,8 @@ public final class FeedFollower {
     QuorumCertificate certificate = Objects.requireNonNull(answer.certificate());
     for (int index = firstIndex; index < blocks.size() && !hasBoundary(); index++) {
       Proposal block = blocks.get(index);
+      // The source may fail before this block's batches arrive.
+      tips.addCertificate(block.getJustify().getProposal(), block.getJustify());
       List<Proposal> rest = blocks.subList(index + 1, blocks.size());
       boolean isBoundary = block.getBlock().checkpoint().isBoundary();
       downloads.add(

@@ -29,6 +29,7 @@ public final class FeedServer {
   private final NodeIdentity identity;
   private final SyncOptions options;
   private final Network network;
+  private final TipCertificates tips;
   private final ReadQueue ownReads;
 
   /** What a voter sends to learners and to the observers of others. Their owners take turns. */
@@ -46,7 +47,9 @@ public final class FeedServer {
       ReplicaListener listener,
       Network network,
       NodeIdentity identity,
+      TipCertificates tips,
       SyncOptions options) {
+    this.tips = tips;
     this.store = store;
     this.network = network;
 
@@ -132,7 +135,7 @@ public final class FeedServer {
   }
 
   private void queueBlocks(int peer, long height) {
-    addRead(peer, () -> reader.sendFollowedBlocks(peer, height));
+    addRead(peer, () -> reader.sendFollowedBlocks(peer, height, tips));
   }
 
   private void addRead(int peer, LongSupplier task) {

@@ -137,9 +137,11 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     return computeCost(answer.blocks());
   }
 
-  long sendFollowedBlocks(int peer, long height) {
+  long sendFollowedBlocks(int peer, long height, TipCertificates tips) {
     Blocks answer = readBlocks(height, null);
-    network.send(peer, new PeerMessage.Sync(new SyncMessage.FollowResponse(answer)));
+    QuorumCertificate tip =
+        answer.blocks().isEmpty() ? null : tips.findCertificate(answer.blocks().getLast().getRef());
+    network.send(peer, new PeerMessage.Sync(new SyncMessage.FollowResponse(answer, tip)));
     return computeCost(answer.blocks());
   }
 

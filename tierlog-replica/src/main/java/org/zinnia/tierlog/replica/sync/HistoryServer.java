@@ -2,6 +2,7 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -70,13 +71,14 @@ public final class HistoryServer {
       Network network,
       Parameters parameters,
       StateTransfer states,
+      TipCertificates tips,
       SyncOptions options) {
     this.self = self;
     this.epochs = epochs;
     this.store = store;
     this.network = network;
     this.reader = new HistoryReader(store, network, epochs);
-    this.prefixReader = new IntactPrefixReader(store, network, reader);
+    this.prefixReader = new IntactPrefixReader(store, network, reader, epochs, tips);
     this.sweepReader = new SweepReader(store, network);
     this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
 
@@ -186,9 +188,7 @@ public final class HistoryServer {
           serveBatches(peer, request, List.of());
       case BlockRequest request when engine.epoch() < lastEpoch ->
           serveCommittedBlocks(peer, request);
-      case BlockRequest request ->
-          getQueue(peer, request.blockHeight())
-              .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
+      case BlockRequest request -> servePrefixBlocks(peer, request);
       case PeerMessage.Agreement(EngineMessage.RecoveryQuery _),
           PeerMessage.Agreement(EngineMessage.RollCall _)
           when engine.isTopLayer() -> {
@@ -201,6 +201,17 @@ public final class HistoryServer {
       }
       default -> {}
     }
+  }
+
+  /** Answers a request of the log's last epoch, with nothing above {@link #findPlanBase}. */
+  public void servePrefixBlocks(int peer, BlockRequest request) {
+    getQueue(peer, request.blockHeight())
+        .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
+  }
+
+  /** Returns {@link IntactPrefixReader#findPlanBase}. */
+  public @Nullable QuorumCertificate findPlanBase(Epoch epoch) {
+    return prefixReader.findPlanBase(epoch);
   }
 
   /** Answers a request of snapshot transfer or of backfill. */

@@ -11,13 +11,20 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Sends the blocks below damage that has cut off the end of the log, on a read thread. They may be
- * the last copy. A recovery plan needs the block of the highest certificate that any replica knows,
- * so it sends no certificate of a block above them.
+ * Sends the log of a replica that cannot vote, on a read thread: that of a follower, or the blocks
+ * below damage that has cut off its end. They may be the last copy. A recovery plan needs the block
+ * of the highest certificate that any replica knows, so it sends no certificate of a block above
+ * them.
  */
-public record IntactPrefixReader(ReplicaStore store, Network network, HistoryReader reader) {
+public record IntactPrefixReader(
+    ReplicaStore store,
+    Network network,
+    HistoryReader reader,
+    EpochChain epochs,
+    TipCertificates tips) {
   private static final int MAX_SCANNED_BLOCKS = 32;
   private static final long SCAN_COST_BYTES = MAX_SCANNED_BLOCKS * HistoryReader.RECORD_COST_BYTES;
 
@@ -25,23 +32,23 @@ public record IntactPrefixReader(ReplicaStore store, Network network, HistoryRea
    * Returns the highest certificate whose block the prefix has, or null if it is not served. The
    * prefix ends in {@code epoch}.
    */
-  public static @Nullable QuorumCertificate findPlanBase(ReplicaStore store, Epoch epoch) {
+  public @Nullable QuorumCertificate findPlanBase(Epoch epoch) {
     if (!isPrefixComplete(store)) {
       return null;
     }
-    QuorumCertificate commit = findLastCommit(store, epoch.getValidators().getEngine());
+    QuorumCertificate commit = findLastCommit(epoch.getValidators().getEngine());
     return commit != null ? commit : epoch.getValidators().getGenesisCertificate();
   }
 
   /** A peer that is offered a prefix with a gap would wait for the rest. */
-  static boolean isPrefixComplete(ReplicaStore store) {
+  public static boolean isPrefixComplete(ReplicaStore store) {
     return store.getContiguousHeight(store.getHorizonHeight()) >= store.getCommittedHeight()
         && store.getSalvage().listLostRanges().isEmpty();
   }
 
   /** Sends the prefix's last commit certificate, if it has one of {@code engine}. */
   long sendLastCommit(int peer, EngineId engine) {
-    QuorumCertificate commit = findLastCommit(store, engine);
+    QuorumCertificate commit = findLastCommit(engine);
     if (commit != null) {
       network.send(peer, new BlockResponse(engine, List.of(), commit));
     }
@@ -49,7 +56,7 @@ public record IntactPrefixReader(ReplicaStore store, Network network, HistoryRea
   }
 
   long sendBlocks(int peer, BlockRequest request) {
-    QuorumCertificate commit = findLastCommit(store, request.engine());
+    QuorumCertificate commit = findLastCommit(request.engine());
     if (commit == null) {
       return SCAN_COST_BYTES;
     }
@@ -65,7 +72,7 @@ public record IntactPrefixReader(ReplicaStore store, Network network, HistoryRea
                 .toList());
   }
 
-  private static @Nullable QuorumCertificate findLastCommit(ReplicaStore store, EngineId engine) {
+  private @Nullable QuorumCertificate findLastCommit(EngineId engine) {
     long endHeight = store.getCommittedHeight();
     // The block that has lost a batch may still have its header, which certifies the one before.
     for (long height = endHeight + 1;
@@ -73,9 +80,17 @@ public record IntactPrefixReader(ReplicaStore store, Network network, HistoryRea
         height--) {
       CommittedBlock block =
           height > endHeight ? store.getSalvage().findBlock(height) : store.readBlock(height);
-      if (block != null
-          && block.proposal().getEngine().equals(engine)
-          && block.proposal().getJustify().isCommit()) {
+      if (block == null || !block.proposal().getEngine().equals(engine)) {
+        continue;
+      }
+      QuorumCertificate tip =
+          height > endHeight ? null : tips.findCertificate(block.proposal().getRef());
+      if (tip != null
+          && tip.isCommit()
+          && epochs.getEpoch(engine.epoch()).getValidators().verifyCertificate(tip)) {
+        return tip;
+      }
+      if (block.proposal().getJustify().isCommit()) {
         return block.proposal().getJustify();
       }
     }

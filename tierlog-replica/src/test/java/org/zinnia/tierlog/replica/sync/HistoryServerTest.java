@@ -51,6 +51,7 @@ class HistoryServerTest {
             (_, _) -> {},
             cluster.getEpoch().getParameters(),
             null,
+            new TipCertificates(),
             new SyncOptions(1, 1, 1, BUDGET_BYTES_PER_SECOND, BUDGET_BYTES_PER_SECOND, List.of()));
     IntConsumer requester =
         peer -> {

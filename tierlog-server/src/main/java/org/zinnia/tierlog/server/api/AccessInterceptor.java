@@ -49,13 +49,11 @@ final class AccessInterceptor implements ServerInterceptor {
       listNames(
           LogGrpc.getGetStatusMethod(),
           LogGrpc.getGetBoundariesMethod(),
-          LogGrpc.getProveFreshnessMethod());
+          LogGrpc.getProveFreshnessMethod(),
+          LogGrpc.getRecoverMethod());
 
   private static final Set<String> VOTER_METHODS =
-      listNames(
-          LogGrpc.getSubmitMethod(),
-          LogGrpc.getSubmitGovernanceMethod(),
-          LogGrpc.getRecoverMethod());
+      listNames(LogGrpc.getSubmitMethod(), LogGrpc.getSubmitGovernanceMethod());
 
   private final EpochChain epochs;
   private final int siteId;

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -68,7 +70,20 @@ public final class Machine {
     this.spec = spec;
     this.observer = observer;
     this.mark = new MemoryMarkStorage(index);
-    SegmentStore.format(disk, cluster.getEpoch(0).getClusterId(), spec.member());
+    formatStore(RecoveryMarker.NONE);
+    this.backupMark = mark.readMark();
+    this.backup = disk.copy();
+  }
+
+  /** Replaces the host by one with the same keys, on which {@code tierlog format} has run. */
+  public void formatDisk() {
+    wipeDisk();
+    mark.restoreMark(null);
+    formatStore(RecoveryMarker.UNCONFIRMED);
+  }
+
+  private void formatStore(RecoveryMarker marker) {
+    SegmentStore.format(disk, cluster.getEpoch(0).getClusterId(), spec.member(), marker);
     try (SegmentStore store =
         SegmentStore.open(
             disk,
@@ -77,8 +92,6 @@ public final class Machine {
             cluster.getSpec().storeOptions())) {
       Checks.checkState(store.migrateMark(mark).isEmpty(), "a new machine has a mark");
     }
-    this.backupMark = mark.readMark();
-    this.backup = disk.copy();
   }
 
   /** Returns the member that it votes or stands by for, or an observer's own id. */
@@ -161,6 +174,14 @@ public final class Machine {
   /** Returns the report of the replica, which must be running. */
   public RecoveryReport createRecoveryReport() {
     return Objects.requireNonNull(process, "the replica is not running").createRecoveryReport();
+  }
+
+  /** Gives the running replica the cluster's boundaries, as {@code recovery submit} does. */
+  public void addBoundaries() {
+    List<OrderCertificate> boundaries =
+        cluster.getEpochs().getBoundaries(cluster.getLatestEpoch().getNumber());
+    Objects.requireNonNull(process, "the replica is not running")
+        .callReplica(replica -> replica.getEpochs().addVerifiedBoundaries(boundaries));
   }
 
   /** Passes a valid plan to the replica if it runs, as its client API would. */

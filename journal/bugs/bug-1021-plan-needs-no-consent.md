@@ -1,0 +1,13 @@
+# Bug 1021: a plan dropped a receipted payment without a consent option
+
+**Found by** an independent model tester. One replica of four was down during a payment, and the others lost their disks. All four commands succeeded, and only printed advice to compare a height that no receipt shows.
+
+**Cause.** Consent covered only the data that a replica could show, and not what nobody could rule out.
+
+**Fix.** If too few disks are intact, or the plan gives up a height, each command needs `--give-up-from-index`. The plan file has an order certificate that proves the first index at risk, so `sign` checks it without a report. The signed bytes are unchanged.
+
+**A wrong guess.** The first design took the index from the plan's own block. That block is certified but may have lost a view change, so its indexes may belong to other instructions in the lost log. The index is that of the last commit that the plan keeps.
+
+**Test.** `GovernanceCommandsTest.everyStepOfAPlanThatMayLoseAReceiptNamesItsIndexAndNeedsConsent`.
+
+**Cost.** One more option in such plans. Replicas of 0.4.0 report no commit, so the index is then the first of the plan's epoch.

@@ -1,0 +1,86 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.replica.ReplicaStatus;
+
+/** Bug 1020: all voters have lost the end of the log, and a replica without a vote has it. */
+class PlanSourceTest {
+  private Cluster cluster;
+  private List<Machine> voters;
+  private Machine follower;
+  private SimulatedOperators operators;
+
+  @ParameterizedTest
+  @CsvSource({"1000, false, 0", "2002, false, 0", "5000, true, 1000000"})
+  void aPlanKeepsEveryBlockOfAFollowerWhichThenFollowsOn(
+      int siteId, boolean areDisksEmpty, long maxDiscardedHeight) {
+    loseVotersDisks(siteId, areDisksEmpty);
+    Proposal last = follower.getLog().readBlock(follower.getLog().getCommittedHeight()).proposal();
+
+    voters.forEach(Machine::addBoundaries);
+    operators.submitPlan(operators.signPlan(listReporters(), maxDiscardedHeight));
+
+    assertThatVotersResumeWith(last.getRef());
+    assertThat(new SimulatedObservers(cluster).waitUntilCurrent()).containsExactly(follower);
+  }
+
+  @Test
+  void theLastBlocksOfARestartedFollowerAreGivenUpOnlyByTheirHeight() {
+    loseVotersDisks(1000, /* areDisksEmpty= */ false);
+    follower.killProcess();
+    follower.startProcess();
+    cluster.getScheduler().runFor(2000);
+    long height = follower.getLog().getCommittedHeight();
+
+    assertThatThrownBy(() -> operators.signPlan(listReporters()))
+        .hasMessageContaining("--give-up-height " + height);
+    assertThat(operators.signPlan(listReporters(), height).statement().getHeight())
+        .isBetween(height - 6, height - 1);
+  }
+
+  private void loseVotersDisks(int siteId, boolean areDisksEmpty) {
+    cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(4, 1, Scenario.CONTINENTAL).withObservers(List.of(siteId)),
+            _ -> List.of(),
+            0,
+            1);
+    new SimulatedObservers(cluster).admitObservers();
+    cluster.getScheduler().runFor(5000);
+    voters = Fixtures.getMachines(cluster, 0, 1, 2, 3);
+    follower = cluster.getSite(siteId);
+    operators = new SimulatedOperators(cluster);
+    voters.forEach(Machine::backUpDisk);
+    cluster.getScheduler().runFor(40_000);
+    voters.forEach(areDisksEmpty ? Machine::wipeDisk : Machine::restoreDataDirectory);
+    // No message in flight may reach the new processes.
+    cluster.getScheduler().runFor(2000);
+    voters.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(5000);
+  }
+
+  private List<Machine> listReporters() {
+    return Stream.concat(voters.stream(), Stream.of(follower)).toList();
+  }
+
+  private void assertThatVotersResumeWith(ProposalRef block) {
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 15_000);
+    assertThat(voters).extracting(Machine::getStatus).allMatch(ReplicaStatus::isActive);
+    assertThat(voters)
+        .allMatch(
+            voter -> voter.getLog().readBlock(block.height()).proposal().getRef().equals(block));
+  }
+}

@@ -1,0 +1,35 @@
+package org.zinnia.tierlog.replica.sync;
+
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+
+/**
+ * The certificates of the last committed blocks, unverified. A recovery plan can start only from a
+ * block with one, and a replica without a vote lacks the next block, which carries it. Thread-safe.
+ */
+public final class TipCertificates {
+  /** Covers the commits between a read of the log and its answer. */
+  private static final int RETAINED_BLOCKS = 16;
+
+  private final NavigableMap<Long, QuorumCertificate> certificatesByHeight =
+      new ConcurrentSkipListMap<>();
+
+  /** Adds {@code certificate} if it names the committed {@code block}. */
+  public void addCertificate(ProposalRef block, @Nullable QuorumCertificate certificate) {
+    if (certificate != null && certificate.getProposal().equals(block)) {
+      certificatesByHeight.put(block.height(), certificate);
+    }
+  }
+
+  public void onCommitted(long height) {
+    certificatesByHeight.headMap(height - RETAINED_BLOCKS).clear();
+  }
+
+  @Nullable QuorumCertificate findCertificate(ProposalRef block) {
+    QuorumCertificate certificate = certificatesByHeight.get(block.height());
+    return certificate != null && certificate.getProposal().equals(block) ? certificate : null;
+  }
+}
