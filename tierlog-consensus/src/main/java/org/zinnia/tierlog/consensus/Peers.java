@@ -110,11 +110,15 @@ final class Peers {
     return true;
   }
 
-  /** Returns a verified certificate with the same statement, or else {@code certificate}. */
+  /**
+   * Returns a verified certificate with the same statement, or else {@code certificate}. An empty
+   * signer set changes what a vote commits, so the two must agree in that too.
+   */
   QuorumCertificate selectVerifiedEquivalent(QuorumCertificate certificate) {
     for (Certificate verified : verifiedCertificates) {
       if (verified instanceof QuorumCertificate votes
-          && votes.statement().equals(certificate.statement())) {
+          && votes.statement().equals(certificate.statement())
+          && votes.signature().signers().isEmpty() == certificate.signature().signers().isEmpty()) {
         return votes;
       }
     }

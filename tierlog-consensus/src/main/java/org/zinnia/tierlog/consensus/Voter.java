@@ -143,14 +143,31 @@ final class Voter {
       if (isNeeded && !(chain.hasReached(proposal.getRef()) && recovery.maySign())) {
         return;
       }
-      // The proposal stays pending, because the clock may yet be corrected.
+      // The proposal stays pending: the clock may yet be corrected, or the lane be ordered.
       if (isNeeded && !host.isTimely(proposal)) {
         return;
       }
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
+        timeUnannouncedContent(proposal);
         safety.tryVote(message, this::sendVote);
         peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
+      }
+    }
+  }
+
+  /**
+   * A vote also certifies the ancestors above its justify, which the leader may never have sent.
+   */
+  private void timeUnannouncedContent(Proposal proposal) {
+    long knownHeight = Math.max(contentHeight, proposal.getJustify().getProposal().height());
+    for (Proposal ancestor = chain.getProposal(proposal.getParent());
+        ancestor != null && ancestor.getHeight() > knownHeight;
+        ancestor = chain.getProposal(ancestor.getParent())) {
+      if (ancestor.needsCommit()) {
+        contentHeight = ancestor.getHeight();
+        onAwaitingCommit.accept(ancestor.createVoteStatement());
+        return;
       }
     }
   }

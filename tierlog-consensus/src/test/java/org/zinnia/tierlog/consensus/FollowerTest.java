@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -38,6 +39,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** An engine that does not lead, among scripted peers. */
@@ -278,6 +280,52 @@ class FollowerTest {
     Bytes lastShare = lastSigner.sign(validators.createMessage(statement));
     return new AggregateSignature(
         signers, fixture.cluster.getBls().aggregate(List.of(partial.signature(), lastShare)));
+  }
+
+  /** Bug 1041: the votes for such a header committed nothing. */
+  @Test
+  void aJustifyWithoutSignersGetsNoVoteEvenIfItsStatementIsVerified() {
+    Propose first = fixture.createProposal(View.FIRST, genesis);
+    QuorumCertificate certificate = fixture.certify(first);
+    fixture.deliver(leader, first);
+    fixture.deliver(leader, new Heartbeat(certificate));
+    host.sent.clear();
+
+    fixture.deliver(
+        leader,
+        fixture.createProposal(
+            View.FIRST, new QuorumCertificate(certificate.statement(), AggregateSignature.NONE)));
+
+    assertThat(host.takeSent(Vote.class)).isEmpty();
+    assertThat(host.accusedMembers).containsExactly(leader);
+  }
+
+  /** Bug 1041: each heartbeat counted as the progress of an idle lane. */
+  @Test
+  void anAncestorThatTheLeaderHasNotSentNeedsItsCommitToo() {
+    assumeTrue(fixture.config.mayIdle());
+    Propose first = fixture.createProposal(View.FIRST, genesis);
+    QuorumCertificate certificate = fixture.certify(first);
+    VoteStatement commitVote = certificate.statement().toCommitVote();
+    Heartbeat heartbeat =
+        new Heartbeat(new QuorumCertificate(commitVote, fixture.signWithoutSelf(commitVote)));
+    fixture.deliver(leader, first);
+    fixture.deliver(leader, heartbeat);
+    Proposal ancestor = fixture.createProposal(View.FIRST, certificate).proposal();
+    host.hold(ancestor);
+    Proposal empty =
+        new Proposal(
+            View.FIRST, ancestor.getRef(), certificate, List.of(), BatchBody.EMPTY.getBatch());
+    fixture.deliver(leader, new Propose(empty, null));
+
+    for (int elapsedMs = 0;
+        elapsedMs < 3 * ValidatorFixture.TIMEOUT_MS;
+        elapsedMs += ValidatorFixture.INTERVAL_MS) {
+      fixture.deliver(leader, heartbeat);
+      fixture.runFor(ValidatorFixture.INTERVAL_MS);
+    }
+
+    assertThat(host.timeoutCauses).contains(TimeoutCause.LATE_COMMIT);
   }
 
   private void assertUnchangedAndWorking() {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneVoter;
 import org.zinnia.tierlog.mempool.queue.Mempool;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Payload;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -177,6 +178,10 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       // left.
       return isRequired ? createEmptyPayload(parent) : null;
     }
+    if (!lane.getCutLimit().mayPropose(parent, engine.getView(), Limits.MAX_BATCH_BYTES)) {
+      return isRequired ? createEmptyPayload(parent) : null;
+    }
+
     mempool.setView(engine.getView(), engine.getLeader());
     BatchBody body =
         publisher.selectBody(
@@ -191,11 +196,17 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   @Override
   public @Nullable Payload createEmptyPayload(ProposalRef parent) {
-    if (!mempool.hasRoomForEmptyBatch(parent)) {
+    // Empty batches are exempt from the leader's windows.
+    if (!lane.getCutLimit().mayPropose(parent, engine.getView(), 0)) {
       return null;
     }
     proposedBody = BatchBody.EMPTY;
     return proposedBody.getBatch();
+  }
+
+  @Override
+  public boolean isTimely(Proposal proposal) {
+    return lane.getCutLimit().mayCertify(proposal);
   }
 
   @Override

@@ -28,6 +28,8 @@ public final class Lane {
   private final ValidatorSet committee;
   private final LaneChain chain;
   private final LaneCertificates certificates = new LaneCertificates();
+  private final CutLimit cutLimit;
+  private final CommitDeadline commitDeadline;
   private final EvidenceFinder evidenceFinder;
   private final TransferProgress transferProgress;
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
@@ -60,6 +62,9 @@ public final class Lane {
     this.chain =
         new LaneChain(
             tip.batch(), new SourceQuotas(clock, start.epoch().getParameters().laneWindowBytes()));
+    this.cutLimit = new CutLimit(chain, start.epoch().getParameters().laneWindowBytes());
+    this.commitDeadline =
+        new CommitDeadline(clock, chain, start.epoch().getParameters().laneTimeoutMs());
     this.isSuspended = tip.isSuspended();
     this.evidenceFinder = new EvidenceFinder(chain, certificates, this::verifyCertificate);
     this.transferProgress =
@@ -78,6 +83,10 @@ public final class Lane {
 
   public LaneChain getChain() {
     return chain;
+  }
+
+  public CutLimit getCutLimit() {
+    return cutLimit;
   }
 
   public LaneCertificates getCertificates() {
@@ -103,14 +112,48 @@ public final class Lane {
   }
 
   /**
-   * Like {@link #getCommitted}, but verified. Each forgery that it meets costs its source the lane.
+   * Like {@link #getCommitted}, but of a batch that one block may order. A corrupted committee can
+   * commit more, and anybody can forge such a certificate.
+   */
+  public @Nullable QuorumCertificate findOrderableCommit() {
+    return committed == null || isOrderable(committed.getCommitted())
+        ? committed
+        : certificates.findHighest(this::isOrderable);
+  }
+
+  /**
+   * Like {@link #findOrderableCommit}, but verified. Each forgery that it meets costs its source
+   * the lane.
    */
   public @Nullable QuorumCertificate findValidCommit() {
-    QuorumCertificate commit = findHighestHeldCommit();
+    QuorumCertificate commit = certificates.findHighest(this::isOrderable);
     while (commit != null && !verifyCertificate(commit)) {
-      commit = findHighestHeldCommit();
+      commit = certificates.findHighest(this::isOrderable);
     }
     return commit;
+  }
+
+  /** Returns the batch of {@link #findValidCommit}, or else the ordered tip. */
+  public ProposalRef findCommittedTip() {
+    QuorumCertificate commit = findValidCommit();
+    return commit == null ? chain.getRoot() : commit.getCommitted();
+  }
+
+  /**
+   * Returns the end of the branch that is ordered if the lane's view lasts. An uncommitted batch of
+   * an earlier view is on it only once the current view has extended it. While {@link
+   * #isCommitOverdue}, none is.
+   */
+  public ProposalRef findLiveTip() {
+    Proposal newest = chain.getProposal(chain.getNewest());
+    return newest == null || !(view.isAbove(newest.getView()) || isCommitOverdue())
+        ? chain.getNewest()
+        : findCommittedTip();
+  }
+
+  /** Returns whether uncommitted batches may be made up. See {@link CommitDeadline}. */
+  public boolean isCommitOverdue() {
+    return commitDeadline.isMissed();
   }
 
   /** Returns whether a committed block has suspended the lane, which then ignores everything. */
@@ -130,12 +173,17 @@ public final class Lane {
         committed == null ? chain.getRoot() : committed.getCommitted(), chain.getNewest());
   }
 
-  /** Returns the cost of the newest branch above the ordered tip. */
+  /** Returns the cost from the ordered tip to {@link #findLiveTip}. */
   public long getBacklogCost() {
-    return chain.getCost(chain.getNewest());
+    return chain.getCost(findLiveTip());
   }
 
-  /** Returns the size of that branch. */
+  /** Returns the cost that awaits only tier 2, which no leader of a sound committee can forge. */
+  public long getCommittedCost() {
+    return chain.getCost(findCommittedTip());
+  }
+
+  /** Returns the size of the newest branch above the ordered tip. */
   public long getBacklogSize() {
     return chain.getSize(chain.getNewest());
   }
@@ -277,6 +325,7 @@ public final class Lane {
       leader = committee.getLeader(proven);
       hasBatchOfView = false;
       transferProgress.onNewView();
+      commitDeadline.onNewView(proven);
     }
   }
 
@@ -284,6 +333,7 @@ public final class Lane {
   public void addBatch(int source, Proposal proposal, long position, List<VerifiedBundle> bundles) {
     hasBatchOfView |= proposal.getView().equals(view);
     chain.add(source, proposal, position, bundles);
+    commitDeadline.onBatch(proposal, view);
     if (!bundles.isEmpty()) {
       lastContentMs = clock.getNowMs();
       waitingSinceMs = Math.min(waitingSinceMs, lastContentMs);
@@ -327,6 +377,7 @@ public final class Lane {
         awaited = certificates.findHighest(batch -> !chain.hasReached(batch));
       }
     }
+    commitDeadline.poll(this::findCommittedTip);
   }
 
   private void advanceOrderedTip(QuorumCertificate certificate) {
@@ -337,7 +388,8 @@ public final class Lane {
     evidenceFinder.search(findHighestHeldCommit());
     evidenceFinder.onOrdered(certificate);
 
-    for (HeldBatch batch : chain.getPath(0, tip)) {
+    List<HeldBatch> orderedBatches = chain.getPath(0, tip);
+    for (HeldBatch batch : orderedBatches) {
       orderedByteCount += batch.proposal().getBatch().byteCount();
     }
     chain.advanceRoot(tip);
@@ -346,11 +398,18 @@ public final class Lane {
     }
     certificates.removeUpTo(tip.height());
     followView(certificate.getView());
+    commitDeadline.onOrdered(orderedBatches);
+    // The view's batches may all have arrived before the view was known.
+    hasBatchOfView |= certificate.getView().equals(view);
     waitingSinceMs = chain.hasContentAbove(tip.height()) ? clock.getNowMs() : Long.MAX_VALUE;
     ordered = certificate;
     hasNewViewSinceOrdered = false;
     committed = null;
     markCertificatesChanged();
+  }
+
+  private boolean isOrderable(ProposalRef batch) {
+    return chain.getProposal(batch) != null && cutLimit.fitsCut(chain.getRoot(), batch);
   }
 
   private @Nullable QuorumCertificate findHighestHeldCommit() {

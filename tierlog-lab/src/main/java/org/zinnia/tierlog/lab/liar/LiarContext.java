@@ -19,6 +19,10 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.log.Bundle;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -125,6 +129,26 @@ final class LiarContext {
   ReplicaKeys getKeys(int member) {
     return keysByMember.computeIfAbsent(
         member, _ -> environment.loadKeys(member, epoch.getCrypto()));
+  }
+
+  /** Returns the committee that this liar belongs to. */
+  ValidatorSet getCommittee() {
+    return epoch.getCommittees().get(epoch.getLane(self));
+  }
+
+  boolean isLaneLeader(EngineId engine) {
+    return engine.equals(getCommittee().getEngine()) && getLeader(engine) == self;
+  }
+
+  /** Signs a bundle of one instruction. It follows a gap, so the log never takes it. */
+  Bundle createFillerBundle(int byteCount) {
+    List<Bytes> instructions = List.of(Bytes.wrap(new byte[byteCount]));
+    BundleHeader header =
+        Bundle.createHeader(
+            epoch, new StreamId(self, Liar.FIRST_OWN_STREAM), 1L << 40, instructions);
+    Signer signer = environment.loadClientSigner(self, epoch.getCrypto());
+    return Bundle.assemble(
+        header, 0, signer.sign(header.createMessage(epoch.getClusterId())), instructions);
   }
 
   Bytes signStatement(int member, ValidatorSet validators, Statement statement) {

@@ -22,6 +22,10 @@ public enum Lie {
   CLAIM_HUBS(HubClaimer::new),
   /** Tuned to the time that an overload notice grants. Only the simulator runs it. */
   FALSIFY_OVERLOAD(OverloadFalsifier::new),
+  OVERFILL_LANE((context, next) -> new LaneOverfiller(context, next, /* clearsSigners= */ false)),
+  CLEAR_SIGNERS((context, next) -> new LaneOverfiller(context, next, /* clearsSigners= */ true)),
+  FORGE_BATCHES((context, next) -> new BatchForger(context, next, BatchForger.Mode.BUNDLES)),
+  FORGE_BACKLOG((context, next) -> new BatchForger(context, next, BatchForger.Mode.BACKLOG)),
   FLOOD(Flooder::new);
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor reference has no state.

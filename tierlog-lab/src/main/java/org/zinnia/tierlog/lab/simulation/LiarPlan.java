@@ -41,6 +41,9 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
     lies.remove(Lie.FLOOD);
     // These only cost time, and are measured at full load.
     lies.removeAll(List.of(Lie.DELAY_TO_DEADLINES, Lie.CLAIM_HUBS, Lie.FALSIFY_OVERLOAD));
+    // These move many megabytes, or need a cluster of one lane, and have their own runs.
+    lies.removeAll(
+        List.of(Lie.OVERFILL_LANE, Lie.CLEAR_SIGNERS, Lie.FORGE_BATCHES, Lie.FORGE_BACKLOG));
     Collections.shuffle(lies, random);
     return new LiarPlan(
         lies.stream().limit(1 + random.nextInt(1 + random.nextInt(3))).sorted().toList(),

@@ -199,12 +199,11 @@ public final class EntryReplica {
   private void followLane(LaneCursor cursor) {
     Lane lane = cursor.getLane();
     if (cursor.takeViewChange()) {
-      router.onLeaderChange(
-          lane,
-          streams.listStreams().stream()
-              .filter(stream -> stream.getLane() == lane.getIndex())
-              .toList());
+      router.onLeaderChange(lane, listStreams(lane));
       sendAllBundles();
+    }
+    if (cursor.takeRevocation()) {
+      listStreams(lane).forEach(router::revokeBatches);
     }
 
     for (HeldBatch batch : cursor.takeNewBatches()) {
@@ -220,6 +219,12 @@ public final class EntryReplica {
       }
       servedMembers.stream().forEach(sender::sendBundles);
     }
+  }
+
+  private List<PendingStream> listStreams(Lane lane) {
+    return streams.listStreams().stream()
+        .filter(stream -> stream.getLane() == lane.getIndex())
+        .toList();
   }
 
   private void removeStreams(Predicate<PendingStream> isObsolete) {

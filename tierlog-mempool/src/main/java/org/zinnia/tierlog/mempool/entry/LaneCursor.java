@@ -6,7 +6,6 @@ import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneChain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
-import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * How far an entry replica has read one lane. A batch acknowledges its bundles without a message.
@@ -14,12 +13,13 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 final class LaneCursor {
   private final Lane lane;
   private View view;
-  private ProposalRef newest;
+  private ProposalRef liveTip;
+  private boolean isCommitOverdue;
 
   LaneCursor(Lane lane) {
     this.lane = lane;
     this.view = lane.getView();
-    this.newest = lane.getChain().getNewest();
+    this.liveTip = lane.getChain().getRoot();
   }
 
   Lane getLane() {
@@ -33,31 +33,25 @@ final class LaneCursor {
     return !view.equals(previous);
   }
 
+  /** Returns whether the uncommitted batches that were read have since ceased to count. */
+  boolean takeRevocation() {
+    boolean wasOverdue = isCommitOverdue;
+    isCommitOverdue = lane.isCommitOverdue();
+    return isCommitOverdue && !wasOverdue;
+  }
+
   /** Returns the batches of {@link #listLiveBatches} that are new since the last call. */
   List<HeldBatch> takeNewBatches() {
     LaneChain chain = lane.getChain();
-    ProposalRef previous = newest;
-    newest = chain.getNewest();
-    if (newest.equals(previous) || !isOfCurrentView(lane, newest)) {
-      return List.of();
-    }
-    boolean extendsLiveBranch =
-        isOfCurrentView(lane, previous) && chain.isAncestor(previous, newest);
-    return chain.getPath(extendsLiveBranch ? previous.height() : 0, newest);
+    ProposalRef previous = liveTip;
+    liveTip = lane.findLiveTip();
+    return liveTip.equals(previous)
+        ? List.of()
+        : chain.getPath(chain.isAncestor(previous, liveTip) ? previous.height() : 0, liveTip);
   }
 
-  /**
-   * Lists the unordered batches that are ordered if the lane's view lasts. An uncommitted batch of
-   * an earlier view is among them only once the current view has extended it.
-   */
+  /** Lists the unordered batches up to {@link Lane#findLiveTip}. */
   static List<HeldBatch> listLiveBatches(Lane lane) {
-    ProposalRef tip = lane.getChain().getNewest();
-    return lane.getChain()
-        .getPath(0, isOfCurrentView(lane, tip) ? tip : lane.getStatus().committed());
-  }
-
-  private static boolean isOfCurrentView(Lane lane, ProposalRef batch) {
-    Proposal proposal = lane.getChain().getProposal(batch);
-    return proposal != null && !lane.getView().isAbove(proposal.getView());
+    return lane.getChain().getPath(0, lane.findLiveTip());
   }
 }

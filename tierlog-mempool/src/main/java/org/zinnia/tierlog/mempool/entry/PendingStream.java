@@ -246,6 +246,16 @@ final class PendingStream {
     }
   }
 
+  /** Counts the batched bundles as unbatched again, each since the arrival of its batch. */
+  void revokeBatches() {
+    while (!batched.isEmpty()) {
+      unbatched.addFirst(batched.removeLast());
+    }
+    unbatchedCost += batchedCost;
+    batchedCost = 0;
+    batchedSequence = orderedSequence;
+  }
+
   void recordLeaderChange() {
     hasChangedLeader = true;
   }

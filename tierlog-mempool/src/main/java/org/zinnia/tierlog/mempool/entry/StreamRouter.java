@@ -84,6 +84,12 @@ final class StreamRouter {
     assignLane(stream, lanes.get(stream.getLane()));
   }
 
+  /** Counts as omitted the stream's bundles whose batches no longer count. It sends nothing. */
+  void revokeBatches(PendingStream stream) {
+    stream.revokeBatches();
+    readLiveBatches(stream, lanes.get(stream.getLane()));
+  }
+
   /**
    * Sends the lane's {@code streams} to its new leader. That restarts their timeouts, so one that
    * an earlier restart has not helped leaves the lane.
@@ -231,6 +237,10 @@ final class StreamRouter {
 
   private void assignLane(PendingStream stream, Lane lane) {
     stream.assignLane(lane.getIndex(), clock.getNowMs());
+    readLiveBatches(stream, lane);
+  }
+
+  private void readLiveBatches(PendingStream stream, Lane lane) {
     for (HeldBatch batch : LaneCursor.listLiveBatches(lane)) {
       for (HeldBatch.Slot slot : batch.bundles()) {
         if (slot.header().stream().equals(stream.getId())

@@ -92,7 +92,7 @@ final class InclusionDeadline {
     if (escalations.isEmpty() || !nextCheck.restartIfExpired(timing.laneIntervalMs())) {
       return isOverdue;
     }
-    BatchedSequences committed = readBranch(lane.getStatus().committed());
+    BatchedSequences committed = readBranch(lane.findCommittedTip());
     escalations.values().removeIf(held -> committed.isObsolete(held.bundle().getHeader()));
     VerifiedBundle earliest =
         escalations.values().stream()

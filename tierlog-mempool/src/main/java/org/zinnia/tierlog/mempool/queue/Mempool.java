@@ -136,12 +136,6 @@ public final class Mempool {
     pacer.onProposed(height, cost, chunkedBytes, clock.getNowMs());
   }
 
-  /** Empty batches are exempt from the windows, but stop at what one block can still order. */
-  public boolean hasRoomForEmptyBatch(ProposalRef parent) {
-    return lane.getChain().getSize(parent) + Limits.MAX_BATCH_BYTES / 64
-        < 2L * epoch.getParameters().laneWindowBytes();
-  }
-
   /** Reports the engine's highest certificate. */
   public void onCertified(Rank certified) {
     if (certified.view().equals(view)) {

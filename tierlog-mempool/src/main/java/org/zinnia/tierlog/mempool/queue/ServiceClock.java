@@ -9,7 +9,8 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
 /** The time in which, as far as a validator can tell, its leader was able to propose bundles. */
 final class ServiceClock {
   /**
-   * The leader's window may be full from this share on, since some batches are still in transit.
+   * The leader's window may be full once committed batches fill this share. Others are no excuse,
+   * since the leader can make them up.
    */
   static final double FULL_WINDOW_SHARE = 0.5;
 
@@ -45,7 +46,7 @@ final class ServiceClock {
    */
   Mark advanceClock() {
     serviceMs +=
-        lane.getBacklogCost() < FULL_WINDOW_SHARE * load.getLaneWindow(lane.getIndex())
+        lane.getCommittedCost() < FULL_WINDOW_SHARE * load.getLaneWindow(lane.getIndex())
             ? Math.min(
                 clock.getNowMs() - advancedMs, timing.laneIntervalMs() + timing.roundTripMs())
             : Math.min(timing.roundTripMs(), committedCost / load.getLaneRate(lane.getIndex()));

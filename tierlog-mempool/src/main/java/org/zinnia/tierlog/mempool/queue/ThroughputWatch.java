@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.mempool.queue;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +32,7 @@ final class ThroughputWatch {
   private final Timing timing;
   private final Lane lane;
   private final LoadMeter load;
+  private final StreamCounters counters;
   private final ServiceClock serviceClock;
   private final long maxMemberCost;
   private final Deadline nextCheck;
@@ -38,6 +40,9 @@ final class ThroughputWatch {
 
   /** The unbatched bundles, in the order in which they were sent. */
   private final Deque<WatchedBundle> bundles = new ArrayDeque<>();
+
+  /** Those that were seen in a batch and are unordered. That batch may have been made up. */
+  private final Deque<WatchedBundle> batchedBundles = new ArrayDeque<>();
 
   private final Map<Integer, Long> costsByMember = new HashMap<>();
 
@@ -67,6 +72,7 @@ final class ThroughputWatch {
     this.timing = epoch.getTiming();
     this.lane = lane;
     this.load = load;
+    this.counters = counters;
     this.serviceClock = new ServiceClock(clock, timing, lane, load);
     this.maxMemberCost = MAX_WATCHED_COST / epoch.getValidators().getSize();
     this.nextCheck = new Deadline(clock);
@@ -79,7 +85,7 @@ final class ThroughputWatch {
    * it does.
    */
   boolean tryWatchBundle(VerifiedBundle bundle) {
-    if (!lane.getChain().getNewest().equals(branchTip)) {
+    if (!lane.findLiveTip().equals(branchTip)) {
       removeBatchedBundles();
     }
     BundleHeader header = bundle.getHeader();
@@ -106,6 +112,7 @@ final class ThroughputWatch {
 
   void onViewChange() {
     bundles.clear();
+    batchedBundles.clear();
     branchTip = null;
     lagMs = 0;
     verdictExpiry.expire();
@@ -121,7 +128,8 @@ final class ThroughputWatch {
    * every validator.
    */
   boolean pollSlowness(@Nullable VerifiedBundle demand) {
-    if (!bundles.isEmpty() && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
+    boolean hasWork = !bundles.isEmpty() || (lane.isCommitOverdue() && !batchedBundles.isEmpty());
+    if (hasWork && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
       removeBatchedBundles();
       if (demand != null && !sequences.isObsolete(demand.getHeader())) {
         queueingFactor = 2;
@@ -140,7 +148,7 @@ final class ThroughputWatch {
     double minWindow = load.getMinBackloggedRate() * timing.orderWindowMs();
     boolean hasBacklogAndRoom =
         clock.getNowMs() - oldest.sentMs() > timing.minHedgeDelayMs()
-            && lane.getBacklogCost() < ServiceClock.FULL_WINDOW_SHARE * minWindow;
+            && lane.getCommittedCost() < ServiceClock.FULL_WINDOW_SHARE * minWindow;
     lagMs = Math.max(0, lagMs + (hasBacklogAndRoom ? elapsedMs : -elapsedMs));
     double waitedMs = serviceClock.measureElapsedMs(oldest.start());
     return (lagMs > timing.targetDelayMs() && waitedMs > timing.minHedgeDelayMs())
@@ -148,14 +156,24 @@ final class ThroughputWatch {
   }
 
   private void removeBatchedBundles() {
-    branchTip = lane.getChain().getNewest();
+    branchTip = lane.findLiveTip();
     sequences.resetBranch(lane.getChain().getPath(0, branchTip));
-    List<WatchedBundle> previous = List.copyOf(bundles);
+    batchedBundles.removeIf(
+        bundle ->
+            counters.isOrdered(bundle.header()) || !counters.matchesGeneration(bundle.header()));
+    List<WatchedBundle> previous = new ArrayList<>();
+    if (lane.isCommitOverdue()) {
+      previous.addAll(batchedBundles);
+      batchedBundles.clear();
+    }
+    previous.addAll(bundles);
     bundles.clear();
     costsByMember.clear();
     for (WatchedBundle bundle : previous) {
       if (sequences.continuesStream(bundle.header())) {
         addBundle(bundle);
+      } else if (sequences.isObsolete(bundle.header())) {
+        batchedBundles.add(bundle);
       }
     }
     if (bundles.isEmpty()) {

@@ -95,7 +95,7 @@ class InclusionDeadlineTest {
 
   @Test
   void aFullWindowExcusesALeaderOnlyWhileItCommitsNothingElse() {
-    fixture.addBatch(0, createBundle(0, 0, 600_000));
+    lane.addVerifiedCertificate(fixture.addBatch(0, createBundle(0, 0, 600_000)).certificate());
     deadline.addBundle(1, omitted);
     assertThat(pollFor(10L * timing.laneTimeoutMs())).isFalse();
 
@@ -106,6 +106,15 @@ class InclusionDeadlineTest {
     }
 
     assertThat(pollFor(timing.laneIntervalMs())).isTrue();
+  }
+
+  /** Bug 1042. */
+  @Test
+  void anUncommittedBacklogIsNoExcuse() {
+    fixture.addBatch(0, createBundle(0, 0, 600_000));
+    deadline.addBundle(1, omitted);
+
+    assertThat(pollFor(2L * timing.laneTimeoutMs())).isTrue();
   }
 
   /** Returns whether the leader was overdue at any time. */

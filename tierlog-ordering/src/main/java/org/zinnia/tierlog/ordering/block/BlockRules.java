@@ -42,9 +42,6 @@ final class BlockRules {
   /** The blocks of an epoch that precede its boundary, at least. An idle log takes 8 timeouts. */
   static final int MIN_EPOCH_BLOCKS = 16;
 
-  /** The most that one block orders of one lane, in windows. */
-  private static final int MAX_CUT_WINDOWS = 2;
-
   private final Epoch epoch;
   private final List<Lane> lanes;
 
@@ -129,10 +126,9 @@ final class BlockRules {
    */
   boolean mayAdvance(int lane, ProposalRef parentTip, ProposalRef tip) {
     LaneChain chain = lanes.get(lane).getChain();
-    long maxWeight = (long) MAX_CUT_WINDOWS * epoch.getParameters().laneWindowBytes();
     return tip.height() > parentTip.height()
         && chain.isAncestor(parentTip, tip)
-        && chain.getSize(tip) - chain.getSize(parentTip) <= maxWeight;
+        && lanes.get(lane).getCutLimit().fitsCut(parentTip, tip);
   }
 
   Checkpoint createCheckpoint(

@@ -132,7 +132,7 @@ final class InclusionMonitor {
 
   private boolean pollLane(Lane lane, int leader) {
     Deque<Commit> commits = commitsByLane.get(lane.getIndex());
-    QuorumCertificate newest = lane.getCommitted();
+    QuorumCertificate newest = lane.findOrderableCommit();
     if (newest == null) {
       commits.clear();
       return false;
