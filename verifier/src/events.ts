@@ -4,6 +4,7 @@ import { check, computeSha256, Decoder, encodeInt32 } from "./encoding.js";
 import { foldRange, readPath } from "./proof.js";
 import { findPage, INNER_NODE, readStateProof, STEM_OFFSET } from "./state.js";
 
+const MAX_INDEX = 2n ** 63n - 1n;
 const BATCH_LEAF = Buffer.of(17);
 const FEEDS_STEM_PREFIX = Buffer.of(241, 5);
 
@@ -14,17 +15,27 @@ export interface Cursor {
   firstIndex: bigint;
   batch: bigint;
   offset: number;
+  /** Of the log that was read up to here. "current" follows no earlier read. */
+  term: bigint | "current";
 }
 
 export function parseCursor(text: string): Cursor {
-  const [, index, batch = "0", offset = "0"] =
-    /^(\d{1,18})(?::(\d{1,18}):(\d{1,9}))?$/.exec(text) ?? [];
-  check(index !== undefined, `cursor is "${text}", expected a log index or index:batch:offset`);
-  return { firstIndex: BigInt(index), batch: BigInt(batch), offset: Number(offset) };
+  const [, index, batch = "0", offset = "0", term = "0"] =
+    /^(\d{1,18})(?::(\d{1,18}):(\d{1,9}))?(?:@(\d{1,10}|current))?$/.exec(text) ?? [];
+  check(
+    index !== undefined,
+    `cursor is "${text}", expected a log index or index:batch:offset, optionally followed by @term or @current`,
+  );
+  return {
+    firstIndex: BigInt(index),
+    batch: BigInt(batch),
+    offset: Number(offset),
+    term: term === "current" ? term : BigInt(term),
+  };
 }
 
-export const formatCursor = ({ firstIndex, batch, offset }: Cursor) =>
-  `${firstIndex}:${batch}:${offset}`;
+export const formatCursor = ({ firstIndex, batch, offset, term }: Cursor) =>
+  `${firstIndex}:${batch}:${offset}${term === 0n ? "" : `@${term}`}`;
 
 const readBatch = (decoder: Decoder) =>
   decoder.readWithEncoding(() => ({
@@ -71,7 +82,10 @@ const decodeEvents = (batch: ReturnType<typeof readBatch>) =>
     return events;
   });
 
-/** Returns the first events that `cursor` selects, with none missing, or throws. */
+/**
+ * Returns the first events that `cursor` selects, with none missing, or throws. Every event before
+ * the cursor has a position below `priorEndIndex`, which is MAX_INDEX if the feed is too short.
+ */
 export function verifyEvents(
   proof: string,
   member: number,
@@ -90,7 +104,13 @@ export function verifyEvents(
     );
     const nextCursor =
       cursor.batch >= head.batchCount ? cursor : { ...cursor, batch: head.batchCount, offset: 0 };
-    return { events: [], nextCursor, isLast: true };
+    const isInFeed = cursor.batch + (cursor.offset > 0 ? 1n : 0n) <= head.batchCount;
+    return {
+      events: [],
+      nextCursor,
+      isLast: true,
+      priorEndIndex: isInFeed ? head.endIndex : MAX_INDEX,
+    };
   }
 
   const firstBatch = range.first.index;
@@ -120,5 +140,7 @@ export function verifyEvents(
     events,
     nextCursor: { ...cursor, batch: nextBatch, offset: 0 },
     isLast: nextBatch === head.batchCount,
+    priorEndIndex:
+      cursor.offset > 0 && firstBatch === cursor.batch ? first.endIndex : first.previousEndIndex,
   };
 }

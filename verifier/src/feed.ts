@@ -5,10 +5,10 @@ import { readOrderCertificate, verifyOrder } from "./certificate.js";
 import { createFirstEpoch, createNextEpoch, type Epoch, type Genesis } from "./cluster.js";
 import { check, Decoder } from "./encoding.js";
 import { verifyEntries } from "./entries.js";
-import { EVENT_TYPES, formatCursor, parseCursor, verifyEvents } from "./events.js";
+import { type Cursor, EVENT_TYPES, formatCursor, parseCursor, verifyEvents } from "./events.js";
 import { checkSummary, readSummary } from "./outcome.js";
 import type { LogEntry } from "./proof.js";
-import { areOfOneLog } from "./term.js";
+import { areOfOneLog, findKeptLogSize, getLatestTerm } from "./term.js";
 
 export const FEED_PAGE_FORMAT = "tierlog-feed-page/1";
 
@@ -34,7 +34,7 @@ export interface FeedPage {
 /** What the caller has asked for. A valid page of another member or cursor would hide events. */
 export interface FeedRequest {
   member: number;
-  /** A log index, or the `nextCursor` of the previous page. */
+  /** The `nextCursor` of the previous page, or for the first one `INDEX@current`. */
   cursor: string;
   /** The `certificate` of the previous page. It shows whether a recovery plan has discarded that. */
   previousCertificate?: string | undefined;
@@ -70,6 +70,20 @@ export interface VerifiedFeedPage {
   firstJarIndex: bigint | undefined;
 }
 
+/** Throws unless the log of `boundaries` has everything that was read before `cursor`. */
+function checkKept(cursor: Cursor, priorEndIndex: bigint, boundaries: Order[]): void {
+  const term = getLatestTerm(boundaries);
+  if (cursor.term === "current" || cursor.term === term) {
+    return;
+  }
+  check(cursor.term < term, `it is of term ${term}, before the cursor's term ${cursor.term}`);
+  const keptLogSize = findKeptLogSize(cursor.term, boundaries);
+  check(
+    priorEndIndex <= keptLogSize && cursor.firstIndex <= keptLogSize,
+    `a recovery plan may have discarded what was read before the cursor ${formatCursor(cursor)}; undo what you have read from index ${keptLogSize} on, and resume at the cursor ${keptLogSize}@${term}`,
+  );
+}
+
 /** Verifies the feed pages of one cluster, and each epoch boundary only once. */
 export class FeedVerifier {
   // Both are indexed by epoch number.
@@ -97,13 +111,19 @@ export class FeedVerifier {
     );
     const cursor = parseCursor(request.cursor);
     check(Number(page.member) === request.member, `it is of member ${page.member}`);
-    check(page.cursor === formatCursor(cursor), `it starts at the cursor ${page.cursor}`);
+    check(
+      page.cursor === formatCursor({ ...cursor, term: 0n }),
+      `it starts at the cursor ${page.cursor}`,
+    );
     const { checkpoint } = this.#verifyCertificate(page, request.previousCertificate);
     this.#checkActivation(checkpoint.epoch, cursor.firstIndex);
     const summary = Decoder.decodeHex(page.state_summary, readSummary);
     checkSummary(summary, checkpoint.stateDigest);
 
-    const proven = verifyEvents(page.feed_proof, request.member, cursor, summary.applicationDigest);
+    const earlierBoundaries = this.#boundaries.slice(0, Number(checkpoint.epoch));
+    const start = { ...cursor, term: getLatestTerm(earlierBoundaries) };
+    const proven = verifyEvents(page.feed_proof, request.member, start, summary.applicationDigest);
+    checkKept(cursor, proven.priorEndIndex, earlierBoundaries);
     const entries = verifyEntries(page.entries_proof, checkpoint.logRoot);
     const omitted = proven.events.find(
       (event) => event.hasInstruction && !entries.has(event.position),

@@ -37,6 +37,11 @@ function isOfLog({ checkpoint, vote }: Order, boundaries: Order[]): boolean {
   return getTerm(vote.round) === term && isKept;
 }
 
+const isOneChain = (chain: Order[]) =>
+  chain.every(
+    (end, epoch) => getTerm(readNextTerm(end).round) === readNextTerm(chain[epoch - 1]).term,
+  );
+
 /** Returns whether verified certificates are all of one log. */
 export function areOfOneLog(orders: Order[], boundaries: Order[]): boolean {
   if (new Set(orders.map(({ vote }) => getTerm(vote.round))).size === 1) {
@@ -48,8 +53,17 @@ export function areOfOneLog(orders: Order[], boundaries: Order[]): boolean {
       ({ checkpoint }) => checkpoint.nextEpoch && checkpoint.epoch === BigInt(boundaries.length),
     ) ?? [],
   );
-  const isOneChain = chain.every(
-    (end, epoch) => getTerm(readNextTerm(end).round) === readNextTerm(chain[epoch - 1]).term,
+  return isOneChain(chain) && orders.every((order) => isOfLog(order, chain));
+}
+
+/** Returns the term of the epoch that follows `boundaries`. */
+export const getLatestTerm = (boundaries: Order[]) => readNextTerm(boundaries.at(-1)).term;
+
+/** Returns how much of the log of the ended `term` the log of `boundaries` is proven to have kept. */
+export function findKeptLogSize(term: bigint, boundaries: Order[]): bigint {
+  const end = boundaries.find(
+    (boundary, epoch) =>
+      readNextTerm(boundaries[epoch - 1]).term === term && readNextTerm(boundary).term !== term,
   );
-  return isOneChain && orders.every((order) => isOfLog(order, chain));
+  return end !== undefined && isOneChain(boundaries) ? end.checkpoint.logSize : 0n;
 }

@@ -24,7 +24,7 @@ function describeFeedPage(genesis: Genesis, page: FeedPage): string {
   const member = Number(page.member);
   const { events, nextCursor } = new FeedVerifier(genesis).verifyPage(page, {
     member,
-    cursor: page.cursor,
+    cursor: `${page.cursor}@current`,
   });
   const lines = events
     .filter((event) => event.isOfLedger)

@@ -35,10 +35,13 @@ const STORE_PAGE = `
 
 class TransientError extends Error {}
 
-const [genesisFile, gatewayUrl, memberText = "", firstIndex = "0"] = process.argv.slice(2);
+const [genesisFile, gatewayUrl, memberText = "", firstCursor = "0"] = process.argv.slice(2);
 assert(
-  genesisFile && gatewayUrl && /^\d{1,3}$/.test(memberText) && /^\d{1,18}$/.test(firstIndex),
-  "usage: store-feed.js GENESIS_FILE GATEWAY_URL MEMBER [FIRST_INDEX]",
+  genesisFile &&
+    gatewayUrl &&
+    /^\d{1,3}$/.test(memberText) &&
+    /^\d[\d:]*(@(\d+|current))?$/.test(firstCursor),
+  "usage: store-feed.js GENESIS_FILE GATEWAY_URL MEMBER [FIRST_CURSOR]",
 );
 const member = Number(memberText);
 const verifier = new FeedVerifier(readJson(genesisFile) as Genesis);
@@ -67,7 +70,7 @@ async function readRequest(): Promise<FeedRequest> {
   );
   return {
     member,
-    cursor: row?.cursor ?? firstIndex,
+    cursor: row?.cursor ?? firstCursor,
     previousCertificate: row?.certificate ?? undefined,
   };
 }
@@ -106,7 +109,7 @@ async function storePage({ cursor, previousCertificate }: FeedRequest, page: Ver
   await runQuery(STORE_PAGE, [member, cursor, page.nextCursor, page.certificate, json]);
 }
 
-// Any other error, such as an invalid page or pruned history, ends the process.
+// Any other error, such as an invalid page, a discarded cursor or pruned history, ends the process.
 while (true) {
   try {
     const request = await readRequest();

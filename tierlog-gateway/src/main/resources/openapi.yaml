@@ -420,15 +420,16 @@ paths:
       summary: Get one verified page of a member's events
       parameters:
         - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/Cursor"
         - { name: first_batch, in: query, schema: { $ref: "#/components/schemas/Index" } }
       responses:
         "200":
-          description: No event is missing. Resume at `next_batch`. It does not wait for new events.
+          description: No event is missing. Resume at `next_cursor`. It does not wait for new events.
           content:
             application/json:
               schema:
                 type: object
-                required: [events, next_batch, batch_count, log_size]
+                required: [events, next_batch, next_cursor, batch_count, log_size]
                 properties:
                   events:
                     type: array
@@ -441,6 +442,7 @@ paths:
                         payload: { type: string, format: byte }
                         time: { $ref: "#/components/schemas/BlockTime" }
                   next_batch: { $ref: "#/components/schemas/Index" }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
                   batch_count: { $ref: "#/components/schemas/Index" }
                   log_size: { $ref: "#/components/schemas/Index" }
         default: { $ref: "#/components/responses/Error" }
@@ -479,6 +481,7 @@ paths:
       operationId: followLog
       summary: Follow every instruction from an index
       parameters:
+        - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
       responses:
@@ -488,12 +491,13 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [entries, next_index]
+                required: [entries, next_index, next_cursor]
                 properties:
                   entries:
                     type: array
                     items: { $ref: "#/components/schemas/LogEntry" }
                   next_index: { $ref: "#/components/schemas/NextIndex" }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/members/{member}/incoming-payments:
@@ -502,6 +506,7 @@ paths:
       summary: Follow the settled transfers to one member's accounts from an index
       parameters:
         - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
       responses:
@@ -514,6 +519,7 @@ paths:
       summary: Follow the settled and rejected transfers from and to one member's accounts from an index
       parameters:
         - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
       responses:
@@ -526,6 +532,7 @@ paths:
       summary: Follow everything that the ledger does for one member from an index
       parameters:
         - $ref: "#/components/parameters/Member"
+        - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
       responses:
@@ -535,12 +542,13 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [lines, next_index]
+                required: [lines, next_index, next_cursor]
                 properties:
                   lines:
                     type: array
                     items: { $ref: "#/components/schemas/StatementLine" }
                   next_index: { $ref: "#/components/schemas/NextIndex" }
+                  next_cursor: { $ref: "#/components/schemas/NextCursor" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/members/{member}/feed-page:
@@ -549,10 +557,7 @@ paths:
       summary: Get a member's next events and instructions, with an offline proof that none is missing
       parameters:
         - $ref: "#/components/parameters/Member"
-        - name: cursor
-          in: query
-          description: A log index, or the `next_cursor` of the previous page.
-          schema: { type: string, default: "0" }
+        - $ref: "#/components/parameters/Cursor"
         - name: first_epoch
           in: query
           description: How many epoch boundaries the caller has. The page omits them.
@@ -580,11 +585,11 @@ paths:
         - $ref: "#/components/parameters/Member"
         - name: since
           in: query
-          description: An index, or a time with its offset. The default is `as_of`.
+          description: An index, a cursor, or a time with its offset. The default is `as_of`.
           schema: { type: string }
         - name: as_of
           in: query
-          description: An index, or a time that the log has passed. The default is now.
+          description: An index, a cursor, or a time that the log has passed. The default is now.
           schema: { type: string }
       responses:
         "200":
@@ -593,10 +598,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [first_index, end_index, accounts]
+                required: [first_index, end_index, term, accounts]
                 properties:
                   first_index: { $ref: "#/components/schemas/Index" }
                   end_index: { $ref: "#/components/schemas/Index" }
+                  term:
+                    type: integer
+                    format: int64
+                    description: Of both indexes. In a later request, pass one as the cursor `INDEX@TERM`.
                   accounts:
                     type: array
                     items:
@@ -677,9 +686,17 @@ components:
       in: path
       required: true
       schema: { type: integer, minimum: 0, maximum: 999 }
+    Cursor:
+      name: cursor
+      in: query
+      description: |
+        The `next_cursor` of the previous page, or `INDEX@current` for an index of the current log. The answer is 409
+        if a recovery plan may have discarded what precedes it. See docs/reference/feeds.md.
+      schema: { type: string }
     FirstIndex:
       name: first_index
       in: query
+      description: In place of `cursor`. It gets 409 if any recovery plan has kept less of the log.
       schema: { type: integer, format: int64, minimum: 0, default: 0 }
     EndIndex:
       name: end_index
@@ -693,12 +710,13 @@ components:
         application/x-ndjson:
           schema:
             type: object
-            required: [payments, next_index]
+            required: [payments, next_index, next_cursor]
             properties:
               payments:
                 type: array
                 items: { $ref: "#/components/schemas/FeedPayment" }
               next_index: { $ref: "#/components/schemas/NextIndex" }
+              next_cursor: { $ref: "#/components/schemas/NextCursor" }
     OutcomeUnknown:
       description: |
         The key is a UUIDv7 from before the gateway's cutoff, or its history is pruned.
@@ -772,7 +790,10 @@ components:
     NextIndex:
       type: integer
       format: int64
-      description: The `first_index` with which to resume after this page.
+      description: The index of `next_cursor`.
+    NextCursor:
+      type: string
+      description: The `cursor` with which to resume after this page.
     InstructionId:
       type: string
       description: "`member:stream:sequence`"

@@ -9,13 +9,14 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.EventBatches;
 import org.zinnia.tierlog.client.Proven;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.LocatedEvent;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,9 +40,9 @@ final class EventsCommand implements Callable<Integer> {
 
   @Option(
       names = "--from",
-      paramLabel = "BATCH",
-      description = "The first batch number (default: 0).")
-  long firstBatch;
+      paramLabel = "BATCH|CURSOR",
+      description = "The first batch number, or a next_cursor (default: 0).")
+  String start = "0";
 
   @Option(names = "--follow", description = "Wait for new events at the end of the feed.")
   boolean isFollowing;
@@ -54,27 +55,33 @@ final class EventsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Checks.checkRange("--from", firstBatch, 0, Limits.MAX_COUNTER);
+    FeedCursor cursor = CursorOption.parseCursor(start);
+    if (start.matches("[0-9]+")) {
+      cursor = FeedCursor.createAtBatch(Long.parseLong(start));
+    }
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
       if (replica != null) {
         client.setReadReplica(replica);
       }
-      printEvents(client, Objects.requireNonNullElse(feedMember, clientOptions.member));
+      printEvents(client, Objects.requireNonNullElse(feedMember, clientOptions.member), cursor);
     }
     return ExitCodes.SUCCESS;
   }
 
-  private void printEvents(TierlogClient client, int member) throws InterruptedException {
+  private void printEvents(TierlogClient client, int member, FeedCursor first)
+      throws InterruptedException {
     Map<Integer, String> typeNames = new HashMap<>();
-    Proven<EventPage> page = client.readEvents(member, firstBatch).join();
+    Proven<EventBatches> answer = client.readEvents(member, first).join();
     RecordWriter writer =
         new RecordWriter(output, "events", "batch", "time", "index", "type", "payload_hex");
     while (true) {
-      long number = page.value().firstBatch();
-      for (FeedBatch batch : page.value().batches()) {
+      EventPage page = answer.value().page();
+      long number = page.firstBatch();
+      for (FeedBatch batch : page.batches()) {
         String time = Instant.ofEpochMilli(batch.timestampMs()).toString();
-        for (FeedEvent event : batch.decodeEvents()) {
+        for (LocatedEvent located : answer.value().selectEvents(number)) {
+          FeedEvent event = located.event();
           if (!typeNames.containsKey(event.typeId())) {
             client
                 .getSchema()
@@ -91,14 +98,22 @@ final class EventsCommand implements Callable<Integer> {
         }
         number++;
       }
-      if (!writer.flushRecords() || (page.value().isLast() && !isFollowing)) {
-        writer.finishDocument(Map.of("next_batch", number, "log_size", page.logSize()));
+      FeedCursor next = answer.value().getNextCursor();
+      if (!writer.flushRecords() || (page.isLast() && !isFollowing)) {
+        writer.finishDocument(
+            Map.of(
+                "next_batch",
+                number,
+                "next_cursor",
+                next.toString(),
+                "log_size",
+                answer.logSize()));
         return;
       }
-      if (page.value().isLast()) {
+      if (page.isLast()) {
         Thread.sleep(POLL_INTERVAL);
       }
-      page = client.readEvents(member, number).join();
+      answer = client.readEvents(member, next).join();
     }
   }
 }

@@ -12,8 +12,8 @@ import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,8 +31,11 @@ final class FeedCommand implements Callable<Integer> {
   @Option(names = "--of", paramLabel = "M", description = "Whose feed to read (default: --member).")
   @Nullable Integer feedMember;
 
-  @Option(names = "--from", paramLabel = "INDEX", description = "The first log index (default: 0).")
-  long firstIndex;
+  @Option(
+      names = "--from",
+      paramLabel = "INDEX|CURSOR",
+      description = "The first log index, or a next_cursor (default: 0).")
+  String start = "0";
 
   @Option(names = "--follow", description = "Wait for new lines at the end of the log.")
   boolean isFollowing;
@@ -45,7 +48,7 @@ final class FeedCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Checks.checkRange("--from", firstIndex, 0, Limits.MAX_COUNTER);
+    FeedCursor cursor = CursorOption.parseCursor(start);
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
       if (replica != null) {
@@ -54,22 +57,27 @@ final class FeedCommand implements Callable<Integer> {
       int member = Objects.requireNonNullElse(feedMember, clientOptions.member);
       Configuration configuration = context.getEpochs().getLatestEpoch().getConfiguration();
       Checks.checkRange("--of", member, 0, configuration.memberships().size() - 1);
-      printLines(client, member);
+      printLines(client, member, client.resolveCursor(cursor));
     }
     return ExitCodes.SUCCESS;
   }
 
-  private void printLines(TierlogClient client, int member) {
-    long endIndex = isFollowing ? MemberFeed.NO_END_INDEX : Math.max(firstIndex, client.getFloor());
+  private void printLines(TierlogClient client, int member, FeedCursor first) {
+    FeedCursor cursor = first;
+    long endIndex =
+        isFollowing ? MemberFeed.NO_END_INDEX : Math.max(first.firstIndex(), client.getFloor());
     StatementLineReader lines = new StatementLineReader(client, member);
     RecordWriter writer = new RecordWriter(output, "lines", StatementRow.CSV_HEADER.split(",", -1));
-    try (PaymentFeed feed = new PaymentFeed(client, member, firstIndex, endIndex)) {
+    try (PaymentFeed feed = new PaymentFeed(client, member, first, endIndex)) {
       while (feed.hasNextPage() && writer.flushRecords()) {
-        for (StatementLine line : lines.readLines(feed.readNextPage())) {
+        PaymentFeed.Page page = feed.readNextPage();
+        for (StatementLine line : lines.readLines(page)) {
           writer.writeRecord(new StatementRow(line).listValues());
         }
+        cursor = page.nextCursor();
       }
     }
-    writer.finishDocument(Map.of("next_index", endIndex));
+    writer.finishDocument(
+        Map.of("next_index", cursor.firstIndex(), "next_cursor", cursor.toString()));
   }
 }

@@ -23,11 +23,11 @@ import org.zinnia.tierlog.client.Proven;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -112,9 +112,9 @@ final class ReadCommand implements Callable<Integer> {
 
   @Option(
       names = "--from",
-      paramLabel = "INDEX",
-      description = "The first index to read (default: 0).")
-  @Nullable Long firstIndex;
+      paramLabel = "INDEX|CURSOR",
+      description = "The first index to read, or a next_cursor (default: 0).")
+  @Nullable String start;
 
   @Option(
       names = "--count",
@@ -166,7 +166,7 @@ final class ReadCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    boolean readsRange = firstIndex != null || count != null || isFollowing;
+    boolean readsRange = start != null || count != null || isFollowing;
     Checks.checkArgument(
         Stream.of(id, idFile, outcomeIndex, account, reservationId).filter(Objects::nonNull).count()
                 + (readsRange ? 1 : 0)
@@ -257,20 +257,18 @@ final class ReadCommand implements Callable<Integer> {
 
   /** Prints each page as it arrives, so memory does not grow with the range. */
   private void printRange(TierlogClient client) {
-    long startIndex =
-        Objects.requireNonNullElseGet(firstIndex, () -> client.findFirstIndex().join());
+    FeedCursor first =
+        client.resolveCursor(
+            start == null
+                ? FeedCursor.createInCurrentTerm(client.findFirstIndex().join())
+                : CursorOption.parseCursor(start));
     long maxCount = Objects.requireNonNullElse(count, isFollowing ? Long.MAX_VALUE : DEFAULT_COUNT);
-    Checks.checkRange("--from", startIndex, 0, Limits.MAX_COUNTER);
     Checks.checkRange("--count", maxCount, 1, Long.MAX_VALUE);
     PrintWriter out = output.getOut();
     if (!output.isJson) {
       out.println(CSV_HEADER);
       readEntries(
-          client,
-          startIndex,
-          maxCount,
-          row -> out.append(row.formatCsv()).append('\n'),
-          out::flush);
+          client, first, maxCount, row -> out.append(row.formatCsv()).append('\n'), out::flush);
       return;
     }
     try (JsonGenerator json =
@@ -281,21 +279,30 @@ final class ReadCommand implements Callable<Integer> {
             .without(StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .createGenerator(out)) {
       json.writeStartObject().writeArrayPropertyStart("entries");
-      readEntries(client, startIndex, maxCount, json::writePOJO, json::flush);
+      FeedCursor next = readEntries(client, first, maxCount, json::writePOJO, json::flush);
       json.writeEndArray()
           .writeNumberProperty("log_size", client.getFloor())
+          .writeStringProperty("next_cursor", next.toString())
           .writeEndObject()
           .writeRaw('\n');
     }
   }
 
-  private void readEntries(
+  /** Returns the cursor after the printed entries. */
+  private FeedCursor readEntries(
       TierlogClient client,
-      long startIndex,
+      FeedCursor first,
       long maxCount,
       Consumer<Row> printRow,
       Runnable flush) {
-    try (LogFollower follower = client.follow(startIndex)) {
+    long startIndex = first.getLogIndex();
+    FeedCursor cursor = client.resolveCursor(FeedCursor.createInCurrentTerm(startIndex));
+    Checks.checkArgument(
+        first.term() <= cursor.term(),
+        "--from is of term %d, but the log is in term %d",
+        first.term(),
+        cursor.term());
+    try (LogFollower follower = client.follow(first)) {
       LongFunction<CompletableFuture<LogPage>> fetchPage =
           offset ->
               isFollowing
@@ -309,6 +316,11 @@ final class ReadCommand implements Callable<Integer> {
         List<LogEntry> entries =
             page.entries().subList(0, (int) Math.min(maxCount - readCount, page.entries().size()));
         readCount += entries.size();
+        // Unlike a follower, separate reads do not notice a recovery plan between two pages.
+        cursor =
+            client.resolveCursor(
+                (isFollowing ? follower.getNextCursor() : cursor)
+                    .moveToIndex(startIndex + readCount));
         boolean isLast =
             readCount == maxCount
                 || (!isFollowing && startIndex + readCount >= page.checkpoint().logSize());
@@ -318,5 +330,6 @@ final class ReadCommand implements Callable<Integer> {
         flush.run();
       }
     }
+    return cursor;
   }
 }

@@ -54,7 +54,7 @@ final class RecordWriter {
   }
 
   /** Completes the JSON document with {@code fields}. A failed read leaves it incomplete. */
-  void finishDocument(Map<String, Long> fields) {
+  void finishDocument(Map<String, ?> fields) {
     if (json != null) {
       json.writeEndArray();
       new TreeMap<>(fields).forEach(json::writePOJOProperty);

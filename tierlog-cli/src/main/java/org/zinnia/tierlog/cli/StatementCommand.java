@@ -64,6 +64,7 @@ final class StatementCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      long term = context.getEpochs().getLatestTerm();
       StatementBound asOf =
           end == null
               ? StatementBound.createAtPresent(client.getFloor())
@@ -75,7 +76,7 @@ final class StatementCommand implements Callable<Integer> {
       Checks.checkRange("index of --as-of", asOf.index(), 0, client.getFloor());
       Checks.checkRange("index of --since", since.index(), 0, asOf.index());
       if (output.isJson) {
-        printJson(client, since, asOf);
+        printJson(client, since, asOf, term);
       } else {
 
         printCsv(
@@ -99,11 +100,13 @@ final class StatementCommand implements Callable<Integer> {
   }
 
   /** The generator is not closed, since that would complete the document after a failed read. */
-  private void printJson(TierlogClient client, StatementBound since, StatementBound asOf) {
+  private void printJson(
+      TierlogClient client, StatementBound since, StatementBound asOf, long term) {
     JsonGenerator json = Json.MAPPER.createGenerator(output.getOut());
     json.writeStartObject()
         .writeNumberProperty("first_index", since.index())
         .writeNumberProperty("end_index", asOf.index())
+        .writeNumberProperty("term", term)
         .writeArrayPropertyStart("payments");
     Stream<AccountRow> accounts = readRows(client, since, asOf, json::writePOJO);
     json.writeEndArray().writeArrayPropertyStart("accounts");

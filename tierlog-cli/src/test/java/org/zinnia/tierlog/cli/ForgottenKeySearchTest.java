@@ -136,7 +136,7 @@ class ForgottenKeySearchTest {
   }
 
   private static long readLogSize(TestGateway gateway) throws Exception {
-    return parseJson(gateway.sendGet("members/0/events?first_batch=999999999999"))
+    return parseJson(gateway.sendGet("members/0/events?cursor=999999999999@current"))
         .get("log_size")
         .asLong();
   }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.MemberFeed;
 import org.zinnia.tierlog.client.PaymentFeed;
 import org.zinnia.tierlog.client.PaymentReader;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
@@ -31,6 +33,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /** Compares feeds with a scan of the log, on replicas with real sockets, keys and disks. */
 @Timeout(300)
@@ -145,6 +148,50 @@ class MemberFeedTest {
       assertThat(readUntilJar(client, 2)).containsExactly("2 EXPIRY EUR", "next 3");
       assertThat(readUntilJar(client, 3)).containsExactly("next 3");
     }
+  }
+
+  /** Bug 1007: the pruned expiry has the position of the first retained instruction. */
+  @Test
+  void theCursorOfAPrunedFeedSelectsEveryRetainedPayment(@TempDir Path directory) throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      cluster.applyChanges("--app-setting default_currency=EUR");
+      TierlogClient client =
+          context.newClient(0, cluster.readClientKey(0)).setStreams(0, 1).connect().join();
+      Leg leg =
+          new Leg(new AccountId(0, 0), new AccountId(MEMBER, 0), 1, CurrencyCode.parse("EUR"));
+      Bytes reserve =
+          new LedgerInstruction.Reserve(System.currentTimeMillis() + 10_000, List.of(leg))
+              .toBytes();
+      client.submit(reserve).receipt().join();
+      assertThat(client.getOutcome(0).join()).isEqualTo(Outcome.RESERVED);
+      cluster.applyChanges("--parameter retention_s=2");
+      Polling.waitUntil(
+          Duration.ofMinutes(2),
+          () ->
+              findPruning(client).filter(error -> error.getFirstCursor().batch() == 2).isPresent());
+      cluster.applyChanges("--parameter retention_s=0");
+      PrunedHistoryException error = findPruning(client).orElseThrow();
+      client
+          .submit(new Transfer(leg.payer(), leg.payee(), 1, Bytes.EMPTY).toBytes())
+          .receipt()
+          .join();
+
+      assertThat(error).hasMessageEndingWith("starts at index 1, and a feed at the cursor 1:2:0");
+      try (PaymentFeed feed = new PaymentFeed(client, MEMBER, error.getFirstCursor(), 2)) {
+        assertThat(feed.readNextPage().payments())
+            .map(payment -> payment.entry().index())
+            .containsExactly(1L);
+      }
+    }
+  }
+
+  private static Optional<PrunedHistoryException> findPruning(TierlogClient client) {
+    return new MemberFeed(client, MEMBER, FeedCursor.createAtIndex(0), MemberFeed.NO_END_INDEX)
+        .readNextPage()
+        .handle((_, error) -> PrunedHistoryException.findIn(error))
+        .join();
   }
 
   private static List<String> readUntilJar(TierlogClient client, long firstIndex) {

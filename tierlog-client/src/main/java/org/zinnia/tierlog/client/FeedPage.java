@@ -38,6 +38,7 @@ public final class FeedPage {
   private final List<FeedEntry> entries = new ArrayList<>();
   private final FeedCursor nextCursor;
   private final long nextIndex;
+  private final long priorEndIndex;
   private final boolean isLast;
 
   /**
@@ -59,7 +60,9 @@ public final class FeedPage {
     EventPage batches =
         WireBytes.decodeField(response.getProof(), FeedProof::decode)
             .verifyBatches(member, cursor, summary.applicationDigest());
-    List<LocatedEvent> events = cursor.selectEvents(batches);
+    this.priorEndIndex = cursor.findPriorEndIndex(batches);
+    FeedCursor start = cursor.withTerm(epochs.getLatestTerm());
+    List<LocatedEvent> events = start.selectEvents(batches);
     Map<Long, LogEntry> instructions = verifyInstructions(response.getEntriesProof(), checkpoint);
     for (LocatedEvent located : events) {
       FeedEvent event = located.event();
@@ -96,10 +99,7 @@ public final class FeedPage {
               || batches.batches().getLast().endIndex() > cursor.firstIndex(),
           "the events end before index %d",
           cursor.firstIndex());
-      nextCursor =
-          batches.getNextBatch() == cursor.batch()
-              ? cursor
-              : new FeedCursor(cursor.firstIndex(), batches.getNextBatch(), 0);
+      nextCursor = start.moveToBatch(batches.getNextBatch());
       nextIndex =
           Math.max(cursor.firstIndex(), isLast ? summary.logSize() : findIndexAfter(events));
     }
@@ -132,9 +132,17 @@ public final class FeedPage {
     return nextCursor;
   }
 
-  /** Returns a log index below which no later page has an event. */
-  public long getNextIndex() {
+  /**
+   * Returns the index at which the ledger's payments continue. It is no cursor for other events: a
+   * page can end among those of one instruction, or after a hook's at this index.
+   */
+  long getNextIndex() {
     return nextIndex;
+  }
+
+  /** Returns an index above the position of everything that precedes the requested cursor. */
+  long getPriorEndIndex() {
+    return priorEndIndex;
   }
 
   /** Returns whether the certified state of this page has no later event. */

@@ -82,46 +82,48 @@ record HorizonCheck(ClusterAccess cluster, int replica, long timeoutMs) {
                   + Instant.ofEpochMilli(expiryMs))
           .asRuntimeException();
     }
-    long firstIndex = proof.summary().logSize();
+    FeedCursor first =
+        FeedCursor.createAtIndex(proof.summary().logSize()).withTerm(cluster.getLatestTerm());
     return switch (request) {
       case LookUpRequest lookUp
           when lookUp.getSequence() < counters.getNextSequence(lookUp.getStream()) ->
           new PrunedHistoryException(
               "the instruction that was ordered as "
                   + new InstructionId(lookUp.getMember(), lookUp.getStream(), lookUp.getSequence()),
-              firstIndex,
+              first,
               counters.getNextSequence(lookUp.getStream()),
               proof.base().checkpoint().timestampMs());
       case FindBlockRequest find when !find.hasIndex() ->
           confirmClaim(
               find.getAfterTimeMs() < proof.base().checkpoint().timestampMs(),
               "the time " + Instant.ofEpochMilli(find.getAfterTimeMs()),
-              firstIndex);
-      case FindBlockRequest find -> confirmIndex(find.getIndex(), firstIndex);
-      case ReadRangeRequest range -> confirmIndex(range.getFirstIndex(), firstIndex);
-      case FollowRequest follow -> confirmIndex(follow.getFirstIndex(), firstIndex);
-      case GetOutcomesRequest outcomes -> confirmIndex(outcomes.getIndex(), firstIndex);
+              first);
+      case FindBlockRequest find -> confirmIndex(find.getIndex(), first);
+      case ReadRangeRequest range -> confirmIndex(range.getFirstIndex(), first);
+      case FollowRequest follow -> confirmIndex(follow.getFirstIndex(), first);
+      case GetOutcomesRequest outcomes -> confirmIndex(outcomes.getIndex(), first);
       case ReadEventsRequest events -> {
         FeedHead head =
             WireBytes.decodeField(feed, FeedProof::decode)
                 .verifyHead(events.getMember(), proof.summary().applicationDigest());
-        // The event of a hook can have the position of the first retained instruction.
+        // A pruned hook's event can have the position of the first retained instruction, so no
+        // index selects exactly the retained events.
         yield confirmClaim(
             FeedCursor.fromRequest(events).precedesHead(head),
             "the feed of member " + events.getMember() + " before batch " + head.getBatchCount(),
-            Math.max(firstIndex, head.endIndex()));
+            first.moveToBatch(head.getBatchCount()));
       }
-      default -> confirmClaim(false, "the requested data", firstIndex);
+      default -> confirmClaim(false, "the requested data", first);
     };
   }
 
-  private static RuntimeException confirmIndex(long index, long firstIndex) {
-    return confirmClaim(index < firstIndex, "index " + index, firstIndex);
+  private static RuntimeException confirmIndex(long index, FeedCursor first) {
+    return confirmClaim(index < first.firstIndex(), "index " + index, first);
   }
 
-  private static RuntimeException confirmClaim(boolean isPruned, String subject, long firstIndex) {
+  private static RuntimeException confirmClaim(boolean isPruned, String subject, FeedCursor first) {
     return isPruned
-        ? new PrunedHistoryException(subject, firstIndex)
+        ? new PrunedHistoryException(subject, first, 0, 0)
         : new InvalidProofException(
             subject + " is reported as pruned, but is above the replica's horizon");
   }

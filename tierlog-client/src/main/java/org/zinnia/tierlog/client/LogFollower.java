@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * Reads the log from an index on, without gap or repeat, whichever replicas fail. The caller pulls
@@ -29,6 +30,7 @@ public final class LogFollower implements AutoCloseable {
   private final Consumer<LogFollower> onClose;
   private final AtomicBoolean isClosed = new AtomicBoolean();
   private long nextIndex;
+  private volatile FeedCursor nextCursor;
   private Checkpoint lastCheckpoint = Checkpoint.GENESIS;
 
   /** The certificate of {@link #lastCheckpoint}. */
@@ -38,11 +40,12 @@ public final class LogFollower implements AutoCloseable {
   private @Nullable FollowCall call;
 
   LogFollower(
-      ClusterAccess cluster, LogReader reader, long firstIndex, Consumer<LogFollower> onClose) {
+      ClusterAccess cluster, LogReader reader, FeedCursor start, Consumer<LogFollower> onClose) {
     this.reader = reader;
     this.cluster = cluster;
     this.route = reader.getRoute();
-    this.nextIndex = firstIndex;
+    this.nextIndex = start.getLogIndex();
+    this.nextCursor = start;
     this.onClose = onClose;
   }
 
@@ -50,7 +53,7 @@ public final class LogFollower implements AutoCloseable {
    * Returns the entries that follow the last page. A page without entries reports a newer
    * checkpoint of an idle log. The future has no timeout; only one may be incomplete at a time. It
    * fails if a recovery plan has discarded the checkpoint of the last page, or with a {@link
-   * PrunedHistoryException}.
+   * DiscardedCursorException} or {@link PrunedHistoryException}.
    */
   public CompletableFuture<LogPage> readNextPage() {
     CompletableFuture<LogPage> page = new CompletableFuture<>();
@@ -72,6 +75,11 @@ public final class LogFollower implements AutoCloseable {
               }
             });
     return page;
+  }
+
+  /** Returns where another follower continues after the last page. Call it before the next read. */
+  public FeedCursor getNextCursor() {
+    return nextCursor;
   }
 
   @Override
@@ -208,7 +216,7 @@ public final class LogFollower implements AutoCloseable {
       }
     }
 
-    private void failPage(PrunedHistoryException error) {
+    private void failPage(TierlogException error) {
       if (isCurrent()) {
         cancelCall();
         Objects.requireNonNull(nextPage).completeExceptionally(error);
@@ -246,6 +254,13 @@ public final class LogFollower implements AutoCloseable {
                         .formatted(nextIndex)));
         return;
       }
+      FeedCursor cursor = nextCursor;
+      try {
+        CursorCheck.checkKept(cluster.getEpochs(), cursor, nextIndex);
+      } catch (DiscardedCursorException e) {
+        failPage(e);
+        return;
+      }
       LogPage page =
           LogPage.verifySlices(
               replica, checkpoint, response.getSlicesList(), nextIndex, Integer.MAX_VALUE);
@@ -255,7 +270,15 @@ public final class LogFollower implements AutoCloseable {
       }
       // A repeated checkpoint is no sign of life: a replica that is cut off can repeat it for ever.
       if (!page.entries().isEmpty() || checkpoint.height() > lastCheckpoint.height()) {
+        OrderCertificate order =
+            WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode);
+        // A certificate of an earlier term is of a block that the later one has kept.
+        nextCursor =
+            cursor
+                .moveToIndex(nextIndex + page.entries().size())
+                .withTerm(Math.max(cursor.term(), order.certificate().getView().getTerm()));
         if (!Objects.requireNonNull(nextPage).complete(page)) {
+          nextCursor = cursor;
           // The caller has abandoned the future, so these entries belong to its next request.
           heldResponse = response;
           return;
@@ -263,8 +286,7 @@ public final class LogFollower implements AutoCloseable {
         nextIndex += page.entries().size();
         if (checkpoint.height() > lastCheckpoint.height()) {
           lastCheckpoint = checkpoint;
-          lastOrder =
-              WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode);
+          lastOrder = order;
         }
         minIndex = checkpoint.logSize();
         receivedBytes = 0;

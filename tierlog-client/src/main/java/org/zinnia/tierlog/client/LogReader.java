@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.state.EventPage;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 
 /**
@@ -224,8 +225,8 @@ final class LogReader {
     return readApplication(attempt -> queries.proveQuery(attempt, query));
   }
 
-  CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
-    return readApplication(attempt -> queries.readEvents(attempt, member, firstBatch));
+  CompletableFuture<Proven<EventPage>> readEvents(int member, FeedCursor cursor) {
+    return readApplication(attempt -> queries.readEvents(attempt, member, cursor));
   }
 
   CompletableFuture<FeedPage> readFeedPage(ReadEventsRequest request) {

@@ -25,7 +25,11 @@ public final class MemberFeed {
   private final FeedLagMonitor lagMonitor;
   private volatile @Nullable FeedPage lastPage;
 
-  /** Pages have no instruction from {@code endIndex} on. */
+  /**
+   * Pages have no instruction from {@code endIndex} on.
+   *
+   * @throws DiscardedCursorException if a recovery plan has not kept the index of {@code start}
+   */
   public MemberFeed(TierlogClient client, int member, FeedCursor start, long endIndex) {
     this(client, member, start, endIndex, 0);
   }
@@ -36,10 +40,10 @@ public final class MemberFeed {
     Checks.checkRange("endIndex", endIndex, 1, NO_END_INDEX);
     this.client = client;
     this.member = member;
-    this.start = start;
+    this.startTerm = client.getLatestTerm();
+    this.start = client.resolveCursor(start);
     this.endIndex = endIndex;
     this.minHeight = minHeight;
-    this.startTerm = client.getLatestTerm();
     this.lagMonitor = new FeedLagMonitor(client);
   }
 
@@ -47,15 +51,20 @@ public final class MemberFeed {
    * Returns the events that follow the last page, about 2 MiB at most. After a page that {@link
    * FeedPage#isLast is the last}, it waits for the next certified state, which may have none.
    *
-   * <p>The future fails after the read timeout, with a {@link PrunedHistoryException}, or if a
-   * recovery plan has resumed the log since this feed was created.
+   * <p>The future fails after the read timeout, with a {@link PrunedHistoryException} or {@link
+   * DiscardedCursorException}, or if a recovery plan has resumed the log since this feed was
+   * created.
    */
   public CompletableFuture<FeedPage> readNextPage() {
     long startNs = System.nanoTime();
+    FeedPage previous = lastPage;
+    FeedCursor cursor = previous == null ? start : previous.getNextCursor();
     return client
         .runForMember(member, this::requestPage)
         .thenApply(
             page -> {
+              CursorCheck.checkKept(
+                  client.getCluster().getEpochs(), cursor, page.getPriorEndIndex());
               client.checkTerm(startTerm);
               if (!page.isLast() && !page.getEntries().isEmpty()) {
                 lagMonitor.recordRead(page.getEntries().getLast().timestampMs(), startNs);

@@ -22,12 +22,18 @@ import org.zinnia.tierlog.protocol.state.FeedCursor;
  */
 public final class PaymentFeed implements AutoCloseable {
   /**
-   * What follows the previous page, up to {@code nextIndex}, from which a new feed continues.
+   * What follows the previous page, up to {@code nextCursor}, from which a new feed continues.
    *
    * @param payments incoming and outgoing, settled and rejected
    * @param otherEvents those that move no money, of accounts and reservations
    */
-  public record Page(List<ExecutedPayment> payments, List<FeedEntry> otherEvents, long nextIndex) {}
+  public record Page(
+      List<ExecutedPayment> payments, List<FeedEntry> otherEvents, FeedCursor nextCursor) {
+    /** Returns the index of {@code nextCursor}. After a recovery plan, only the cursor resumes. */
+    public long nextIndex() {
+      return nextCursor.firstIndex();
+    }
+  }
 
   private final TierlogClient client;
   private final int member;
@@ -40,6 +46,7 @@ public final class PaymentFeed implements AutoCloseable {
   /** Those at {@link #nextIndex} wait for a later page, or a resumed feed would repeat them. */
   private final Deque<FeedEntry> pendingEvents = new ArrayDeque<>();
 
+  private FeedCursor cursor;
   private long nextIndex;
   private boolean isAtEnd;
 
@@ -49,9 +56,18 @@ public final class PaymentFeed implements AutoCloseable {
   private @Nullable LogFollower follower;
   private @Nullable MemberFeed feed;
 
-  /** {@code endIndex} is exclusive, and may be {@link MemberFeed#NO_END_INDEX}. */
+  /** Starts at an index of term 0, which is refused if a recovery plan has kept less. */
   public PaymentFeed(TierlogClient client, int member, long firstIndex, long endIndex) {
-    this(client, member, firstIndex, endIndex, 0, /* usesFollower= */ true);
+    this(client, member, FeedCursor.createAtIndex(firstIndex), endIndex);
+  }
+
+  /**
+   * {@code endIndex} is exclusive, and may be {@link MemberFeed#NO_END_INDEX}.
+   *
+   * @throws DiscardedCursorException if a recovery plan has not kept the log before {@code start}
+   */
+  public PaymentFeed(TierlogClient client, int member, FeedCursor start, long endIndex) {
+    this(client, member, start, endIndex, 0, /* usesFollower= */ true);
   }
 
   /**
@@ -61,19 +77,19 @@ public final class PaymentFeed implements AutoCloseable {
   PaymentFeed(
       TierlogClient client,
       int member,
-      long firstIndex,
+      FeedCursor start,
       long endIndex,
       long minHeight,
       boolean usesFollower) {
-    Checks.checkRange("first index", firstIndex, 0, MemberFeed.NO_END_INDEX);
-    Checks.checkRange("end index", endIndex, firstIndex, MemberFeed.NO_END_INDEX);
+    this.startTerm = client.getLatestTerm();
+    this.cursor = client.resolveCursor(start);
+    Checks.checkRange("end index", endIndex, start.firstIndex(), MemberFeed.NO_END_INDEX);
     this.client = client;
     this.member = member;
-    this.nextIndex = firstIndex;
+    this.nextIndex = start.firstIndex();
     this.endIndex = endIndex;
     this.minHeight = minHeight;
     this.usesFollower = usesFollower;
-    this.startTerm = client.getLatestTerm();
     this.scanner = new PaymentReader(client, member);
   }
 
@@ -102,8 +118,14 @@ public final class PaymentFeed implements AutoCloseable {
     }
     Page page = nextIndex < findFirstEventIndex() ? scanLog(waiter) : readEvents(waiter);
     client.checkTerm(startTerm);
+    CursorCheck.checkKept(client.getCluster().getEpochs(), cursor, nextIndex);
+    cursor = page.nextCursor();
     nextIndex = page.nextIndex();
     return page;
+  }
+
+  private FeedCursor createCursor(long index) {
+    return cursor.moveToIndex(index).withTerm(startTerm);
   }
 
   /** Returns whether the last page has reached the end of a certified state. */
@@ -153,7 +175,7 @@ public final class PaymentFeed implements AutoCloseable {
 
   private Page scanLog(Consumer<CompletableFuture<?>> waiter) {
     if (usesFollower && follower == null) {
-      follower = client.follow(nextIndex);
+      follower = client.follow(cursor);
     }
     CompletableFuture<LogPage> read =
         follower == null
@@ -164,14 +186,15 @@ public final class PaymentFeed implements AutoCloseable {
     int count =
         Math.clamp(Math.min(endIndex, findFirstEventIndex()) - nextIndex, 0, entries.size());
     return new Page(
-        scanner.selectPayments(entries.subList(0, count)), List.of(), nextIndex + count);
+        scanner.selectPayments(entries.subList(0, count)),
+        List.of(),
+        createCursor(nextIndex + count));
   }
 
   private Page readEvents(Consumer<CompletableFuture<?>> waiter) {
     if (feed == null) {
       close();
-      feed =
-          new MemberFeed(client, member, FeedCursor.createAtIndex(nextIndex), endIndex, minHeight);
+      feed = new MemberFeed(client, member, cursor, endIndex, minHeight);
     }
     // The answer can bring later boundaries, so this check is repeated after it.
     var _ = findJarIndex();
@@ -202,7 +225,7 @@ public final class PaymentFeed implements AutoCloseable {
     while (!pendingEvents.isEmpty() && pendingEvents.getFirst().position() < pageEndIndex) {
       otherEvents.add(pendingEvents.removeFirst());
     }
-    return new Page(payments, otherEvents, pageEndIndex);
+    return new Page(payments, otherEvents, createCursor(pageEndIndex));
   }
 
   private boolean hasPendingEventAt(long index) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.client;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * The operation needs history that is proven to be below the retention horizon. For a retry, the
@@ -12,18 +13,24 @@ import java.util.stream.Stream;
 public final class PrunedHistoryException extends TierlogException {
   private static final long serialVersionUID = 1;
 
-  private final long firstIndex;
+  private final String firstCursor;
   private final long firstSequence;
   private final long horizonTimeMs;
 
   /** Names the pruned data by {@code subject}, such as "index 7". */
   public PrunedHistoryException(String subject, long firstIndex) {
-    this(subject, firstIndex, 0, 0);
+    this(subject, FeedCursor.createAtIndex(firstIndex), 0, 0);
   }
 
-  PrunedHistoryException(String subject, long firstIndex, long firstSequence, long horizonTimeMs) {
-    super(subject + " is below the retention horizon; the log now starts at index " + firstIndex);
-    this.firstIndex = firstIndex;
+  PrunedHistoryException(String subject, FeedCursor first, long firstSequence, long horizonTimeMs) {
+    super(
+        subject
+            + " is below the retention horizon; the log now starts at index "
+            + first.firstIndex()
+            + (first.equals(FeedCursor.createAtIndex(first.firstIndex()))
+                ? ""
+                : ", and a feed at the cursor " + first));
+    this.firstCursor = first.toString();
     this.firstSequence = firstSequence;
     this.horizonTimeMs = horizonTimeMs;
   }
@@ -38,7 +45,12 @@ public final class PrunedHistoryException extends TierlogException {
 
   /** Returns the first index that the answering replica retained. */
   public long getFirstIndex() {
-    return firstIndex;
+    return getFirstCursor().firstIndex();
+  }
+
+  /** Returns the cursor from which the feed that has failed reads exactly what is retained. */
+  public FeedCursor getFirstCursor() {
+    return FeedCursor.parse(firstCursor);
   }
 
   /** Returns the first retained sequence of the stream of a look-up. */

@@ -433,14 +433,16 @@ final class ReplicaQueries {
             epochs.getBoundaries(state.checkpoint().epoch())));
   }
 
-  CompletableFuture<Proven<EventPage>> readEvents(Attempt attempt, int member, long firstBatch) {
+  CompletableFuture<Proven<EventPage>> readEvents(Attempt attempt, int member, FeedCursor cursor) {
     return readState(
             attempt,
             LogGrpc.getReadEventsMethod(),
             minHeight ->
                 ReadEventsRequest.newBuilder()
                     .setMember(member)
-                    .setFirstBatch(firstBatch)
+                    .setFirstIndex(cursor.firstIndex())
+                    .setFirstBatch(cursor.batch())
+                    .setEventOffset(cursor.offset())
                     .setMinIndex(attempt.minIndex())
                     .setMinHeight(minHeight)
                     .build())
@@ -448,10 +450,7 @@ final class ReplicaQueries {
             state ->
                 new Proven<>(
                     WireBytes.decodeField(state.response().getProof(), FeedProof::decode)
-                        .verifyBatches(
-                            member,
-                            FeedCursor.createAtBatch(firstBatch),
-                            state.summary().applicationDigest()),
+                        .verifyBatches(member, cursor, state.summary().applicationDigest()),
                     state.summary().logSize()));
   }
 

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * Derives a member's past balances from certified data alone. Replicas keep only the latest state,
@@ -177,8 +178,8 @@ public final class StatementReader {
   }
 
   /**
-   * Returns the index that {@code value} is, or the size of the log as of the time that it is. It
-   * blocks.
+   * Returns the index of the {@link FeedCursor} that {@code value} is, or the size of the log as of
+   * the time that it is. It blocks.
    *
    * @throws IllegalArgumentException naming {@code name}, also if the log has not passed the time,
    *     or if {@code member} joined later but before the next instruction, which no index can
@@ -191,8 +192,13 @@ public final class StatementReader {
   /** Like {@link #resolveIndex(TierlogClient, int, String, String)}, but keeps the time. */
   public static StatementBound resolveBound(
       TierlogClient client, int member, String name, String value) {
-    if (value.matches("[0-9]{1,18}")) {
-      return StatementBound.createAtIndex(Long.parseLong(value));
+    if (FeedCursor.isCursor(value)) {
+      FeedCursor cursor = client.resolveCursor(FeedCursor.parse(value));
+      if (cursor.term() != client.getLatestTerm()) {
+        client.refreshFloor().join();
+        CursorCheck.checkKept(client.getCluster().getEpochs(), cursor, cursor.firstIndex());
+      }
+      return StatementBound.createAtIndex(cursor.getLogIndex());
     }
     long timeMs = Times.parseTimeMs(name, value);
     Checkpoint latest = client.refreshFloor().join();
@@ -273,7 +279,7 @@ public final class StatementReader {
         new PaymentFeed(
             client,
             member,
-            firstIndex,
+            FeedCursor.createInCurrentTerm(firstIndex),
             needsLastExpiries ? Math.max(limitIndex, endIndex + 1) : limitIndex,
             needsLastExpiries ? end.height() : 0,
             /* usesFollower= */ false)) {
@@ -286,7 +292,9 @@ public final class StatementReader {
         index = page.nextIndex();
       }
       pageSink.accept(
-          selectPeriod(new PaymentFeed.Page(List.of(), feed.listPendingEvents(), endIndex)));
+          selectPeriod(
+              new PaymentFeed.Page(
+                  List.of(), feed.listPendingEvents(), FeedCursor.createInCurrentTerm(endIndex))));
     }
   }
 
@@ -296,7 +304,7 @@ public final class StatementReader {
         page.otherEvents().stream()
             .filter(event -> end.followsEvent(event) && !start.followsEvent(event))
             .toList(),
-        Math.min(page.nextIndex(), endIndex));
+        page.nextCursor().moveToIndex(Math.min(page.nextIndex(), endIndex)));
   }
 
   private void revertPayment(ExecutedPayment payment) {

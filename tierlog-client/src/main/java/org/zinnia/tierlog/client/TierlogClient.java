@@ -43,6 +43,7 @@ import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.state.EventPage;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.SchemaTable;
 
@@ -269,10 +270,29 @@ public final class TierlogClient implements AutoCloseable {
     return runOnLoop(() -> reader.readRange(firstIndex, maxCount));
   }
 
-  /** Follows the log from {@code firstIndex} until the follower or the client is closed. */
+  /**
+   * Returns {@code cursor} with a number in place of {@link FeedCursor#CURRENT_TERM}.
+   *
+   * @throws DiscardedCursorException if a known recovery plan has not kept the log below its index
+   */
+  public FeedCursor resolveCursor(FeedCursor cursor) {
+    return CursorCheck.resolveCursor(cluster.getEpochs(), cursor);
+  }
+
+  /** Follows from an index of term 0, which is refused if a recovery plan has kept less. */
   public LogFollower follow(long firstIndex) {
     Checks.checkRange("firstIndex", firstIndex, 0, Limits.MAX_COUNTER);
-    LogFollower follower = new LogFollower(cluster, reader, firstIndex, followers::remove);
+    return follow(FeedCursor.createAtIndex(firstIndex));
+  }
+
+  /**
+   * Follows the log from {@code start} until the follower or the client is closed.
+   *
+   * @throws DiscardedCursorException if a recovery plan has not kept the log before {@code start}
+   */
+  public LogFollower follow(FeedCursor start) {
+    LogFollower follower =
+        new LogFollower(cluster, reader, resolveCursor(start), followers::remove);
     followers.add(follower);
     if (isClosed.get()) {
       follower.close();
@@ -435,13 +455,36 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Reads a member's events from the batch number {@code firstBatch} on, about 1 MiB at most, with
-   * a proof that none is missing. It does not wait for new ones.
+   * Reads events from a batch number of term 0, which is refused if a recovery plan has kept less.
    */
   public CompletableFuture<Proven<EventPage>> readEvents(int member, long firstBatch) {
-    Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
     Checks.checkRange("firstBatch", firstBatch, 0, Limits.MAX_COUNTER);
-    return runForMember(member, () -> reader.readEvents(member, firstBatch));
+    return readEvents(member, FeedCursor.createAtBatch(firstBatch))
+        .thenApply(proven -> proven.mapValue(EventBatches::page));
+  }
+
+  /**
+   * Reads a member's events from {@code start} on, about 1 MiB at most, with a proof that none is
+   * missing. It does not wait for new ones. The future fails with {@link DiscardedCursorException}
+   * if a recovery plan has not kept the events before {@code start}.
+   */
+  public CompletableFuture<Proven<EventBatches>> readEvents(int member, FeedCursor start) {
+    Checks.checkRange("member", member, 0, Limits.MAX_MEMBERS - 1);
+    return runForMember(
+        member,
+        () -> {
+          long term = getLatestTerm();
+          FeedCursor cursor = resolveCursor(start);
+          return reader
+              .readEvents(member, cursor)
+              .thenApply(
+                  proven -> {
+                    CursorCheck.checkKept(
+                        cluster.getEpochs(), cursor, cursor.findPriorEndIndex(proven.value()));
+                    checkTerm(term);
+                    return proven.mapValue(page -> new EventBatches(cursor.withTerm(term), page));
+                  });
+        });
   }
 
   CompletableFuture<Proven<AccountsProof.Result>> getAccounts(AccountRange range, long minIndex) {

@@ -86,7 +86,7 @@ class HttpApiTest {
     assertThat(incoming.replace('"', '\''))
         .containsOnlyOnce("'amount'")
         .contains("'idempotency_key':'b1','from':'0:0','to':'2:0','amount':1,'attachment':'aGk='")
-        .endsWith("'next_index':" + endIndex + "}\n");
+        .endsWith("'next_index':%d,'next_cursor':'%d:0:0'}\n".formatted(endIndex, endIndex));
     assertThat(JsonMapper.shared().readTree(log).findValuesAsString("index"))
         .containsExactly("1", "2");
   }

@@ -148,7 +148,7 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks, Long
         throw e;
       }
     }
-    return new EventPage(firstBatch, batches, head.getBatchCount());
+    return new EventPage(firstBatch, batches, head.getBatchCount(), head.endIndex());
   }
 
   private static FeedProof proveBatches(

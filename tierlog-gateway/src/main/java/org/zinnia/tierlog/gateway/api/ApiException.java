@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.zinnia.tierlog.client.DiscardedCursorException;
 import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.gateway.access.ForbiddenException;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
@@ -22,6 +23,7 @@ public final class ApiException extends RuntimeException {
     FORBIDDEN,
     NOT_FOUND,
     OUTCOME_UNKNOWN,
+    DISCARDED_CURSOR,
     OVERLOADED,
     UNAVAILABLE,
     TIMEOUT,
@@ -52,6 +54,8 @@ public final class ApiException extends RuntimeException {
           new ApiException(
               Kind.OUTCOME_UNKNOWN,
               pruned.getMessage() + ". Pruning undoes no payment, and no key is paid again");
+      case DiscardedCursorException discarded ->
+          new ApiException(Kind.DISCARDED_CURSOR, String.valueOf(discarded.getMessage()));
       case ForbiddenException denial ->
           new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
@@ -104,6 +108,7 @@ public final class ApiException extends RuntimeException {
     return switch (cause) {
       case IllegalArgumentException invalid -> fromFailure(invalid);
       case PrunedHistoryException pruned -> fromFailure(pruned);
+      case DiscardedCursorException discarded -> fromFailure(discarded);
       case WriterOverloadedException _ ->
           new ApiException(Kind.OVERLOADED, String.valueOf(cause.getMessage()));
       default ->

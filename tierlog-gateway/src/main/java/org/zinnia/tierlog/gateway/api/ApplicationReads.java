@@ -13,6 +13,7 @@ import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.client.EventBatches;
 import org.zinnia.tierlog.client.Proven;
 import org.zinnia.tierlog.client.ProvenQuery;
 import org.zinnia.tierlog.client.TierlogClient;
@@ -23,7 +24,9 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
+import org.zinnia.tierlog.protocol.state.LocatedEvent;
 
 /**
  * Reads any application's certified state. Each answer reflects everything that was saved before
@@ -55,8 +58,9 @@ public final class ApplicationReads {
   /** {@code index} is null if no instruction has emitted the event. */
   public record Event(@Nullable Long index, String type, Bytes payload, Instant time) {}
 
-  /** Whole batches of a member's events. The next read starts at {@code nextBatch}. */
-  public record Events(List<Event> events, long nextBatch, long batchCount, long logSize) {}
+  /** Whole batches of a member's events. The next read starts at {@code nextCursor}. */
+  public record Events(
+      List<Event> events, long nextBatch, String nextCursor, long batchCount, long logSize) {}
 
   private final TierlogClient client;
   private final MemberIdentity identity;
@@ -115,21 +119,28 @@ public final class ApplicationReads {
     return proven;
   }
 
-  public Events readEvents(int member, long firstBatch, IntConsumer chargeBytes) {
+  /** Reads from {@code cursor}, or if that is empty from {@code firstBatch}. */
+  public Events readEvents(int member, String cursor, long firstBatch, IntConsumer chargeBytes) {
+    Checks.checkArgument(
+        cursor.isEmpty() || firstBatch == 0, "expected only one of cursor and first_batch");
+    FeedCursor start =
+        cursor.isEmpty() ? FeedCursor.createAtBatch(firstBatch) : FeedCursor.parse(cursor);
     long deadlineNs = refreshFloor();
-    Proven<EventPage> page =
-        reads.runRead(CALLS_PER_PAGE, () -> client.readEvents(member, firstBatch), deadlineNs);
+    Proven<EventBatches> answer =
+        reads.runRead(CALLS_PER_PAGE, () -> client.readEvents(member, start), deadlineNs);
+    EventPage page = answer.value().page();
     Map<Integer, EventType> types =
         Maps.uniqueIndex(
             reads.runRead(1, client::getSchema, deadlineNs).eventTypes(), EventType::id);
     List<Event> events = new ArrayList<>();
-    long nextBatch = firstBatch;
-    for (FeedBatch batch : page.value().batches()) {
+    long nextBatch = page.firstBatch();
+    for (FeedBatch batch : page.batches()) {
       if (events.size() >= EVENTS_PER_PAGE) {
         break;
       }
       Instant time = Instant.ofEpochMilli(batch.timestampMs());
-      for (FeedEvent event : batch.decodeEvents()) {
+      for (LocatedEvent located : answer.value().selectEvents(nextBatch)) {
+        FeedEvent event = located.event();
         EventType type = types.get(event.typeId());
         events.add(
             new Event(
@@ -142,7 +153,12 @@ public final class ApplicationReads {
       nextBatch++;
     }
     chargeBytes.accept(ELEMENT_OVERHEAD_BYTES * events.size());
-    return new Events(events, nextBatch, page.value().feedSize(), page.logSize());
+    return new Events(
+        events,
+        nextBatch,
+        answer.value().cursor().moveToBatch(nextBatch).toString(),
+        page.feedSize(),
+        answer.logSize());
   }
 
   public PendingReservation getReservation(long reservationId) {

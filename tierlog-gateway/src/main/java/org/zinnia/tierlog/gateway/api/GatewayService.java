@@ -317,6 +317,7 @@ public final class GatewayService {
       return new MemberStatement(
           firstIndex,
           endIndex,
+          termGuard.logTerm().getAsLong(),
           StatementReader.readStatement(
               client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
     }

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
@@ -75,14 +75,14 @@ public final class LogFeeds {
   /** {@code idempotencyKey} is null unless a gateway of the feed's member has ordered the line. */
   public record FeedLine(@JsonUnwrapped StatementLine line, @Nullable String idempotencyKey) {}
 
-  /** Entries that are consecutive in the log. A feed resumes at {@code nextIndex}. */
-  public record EntryPage(List<FeedEntry> entries, long nextIndex) {}
+  /** Entries that are consecutive in the log. A feed resumes at {@code nextCursor}. */
+  public record EntryPage(List<FeedEntry> entries, long nextIndex, String nextCursor) {}
 
-  /** A member's payments among some consecutive entries. A feed resumes at {@code nextIndex}. */
-  public record PaymentPage(List<FeedPayment> payments, long nextIndex) {}
+  /** A member's payments among some consecutive entries. A feed resumes at {@code nextCursor}. */
+  public record PaymentPage(List<FeedPayment> payments, long nextIndex, String nextCursor) {}
 
   /** Like {@link PaymentPage}, for statement lines. */
-  public record LinePage(List<FeedLine> lines, long nextIndex) {}
+  public record LinePage(List<FeedLine> lines, long nextIndex, String nextCursor) {}
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
@@ -107,15 +107,26 @@ public final class LogFeeds {
     this.timeout = timeout;
   }
 
-  /** Blocks until {@code sink} has had every entry from {@code firstIndex} to {@code endIndex}. */
-  public void followLog(long firstIndex, long endIndex, Consumer<EntryPage> sink) {
+  /**
+   * Returns where a request starts that has {@code cursor}, unless empty, and {@code firstIndex}.
+   */
+  public static FeedCursor parseStart(String cursor, long firstIndex) {
+    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
+    Checks.checkArgument(
+        cursor.isEmpty() || firstIndex == 0, "expected only one of cursor and first_index");
+    return cursor.isEmpty() ? FeedCursor.createAtIndex(firstIndex) : FeedCursor.parse(cursor);
+  }
+
+  /** Blocks until {@code sink} has had every entry from {@code start} to {@code endIndex}. */
+  public void followLog(FeedCursor start, long endIndex, Consumer<EntryPage> sink) {
     FeedLagMonitor lagMonitor = new FeedLagMonitor(client);
     Runnable termCheck = termGuard.createTermCheck();
     readPages(
-        firstIndex,
+        start,
         endIndex,
-        (entries, nextIndex) -> {
-          EntryPage page = new EntryPage(addTimes(entries, lagMonitor), nextIndex);
+        (entries, next) -> {
+          EntryPage page =
+              new EntryPage(addTimes(entries, lagMonitor), next.firstIndex(), next.toString());
           termCheck.run();
           sink.accept(page);
         });
@@ -125,12 +136,12 @@ public final class LogFeeds {
   public void followPayments(
       int member,
       PaymentFilter filter,
-      long firstIndex,
+      FeedCursor start,
       long endIndex,
       Consumer<PaymentPage> sink) {
     readPaymentPages(
         member,
-        firstIndex,
+        start,
         endIndex,
         page -> {
           CurrencyCode defaultCurrency = findDefaultCurrency();
@@ -142,23 +153,23 @@ public final class LogFeeds {
                           FeedPayment.fromExecuted(
                               member, payment, cipher, participants, defaultCurrency))
                   .toList();
-          sink.accept(new PaymentPage(payments, page.nextIndex()));
+          sink.accept(new PaymentPage(payments, page.nextIndex(), page.nextCursor().toString()));
         });
   }
 
   /** Like {@link #followLog}, for everything that the ledger has done for {@code member}. */
   public void followStatementLines(
-      int member, long firstIndex, long endIndex, Consumer<LinePage> sink) {
+      int member, FeedCursor start, long endIndex, Consumer<LinePage> sink) {
     StatementLineReader reader = new StatementLineReader(client, member);
     Runnable termCheck = termGuard.createTermCheck();
     readPaymentPages(
         member,
-        firstIndex,
+        start,
         endIndex,
         page -> {
           List<FeedLine> lines = addKeys(member, page, reader.readLines(page));
           termCheck.run();
-          sink.accept(new LinePage(lines, page.nextIndex()));
+          sink.accept(new LinePage(lines, page.nextIndex(), page.nextCursor().toString()));
         });
   }
 
@@ -169,20 +180,18 @@ public final class LogFeeds {
   public String readFeedPage(int member, String cursor, long firstEpoch) {
     checkMember(member);
     Checks.checkRange("first_epoch", firstEpoch, 0, Limits.MAX_COUNTER);
-    MemberFeed feed =
-        new MemberFeed(
-            client, member, FeedCursor.parse(cursor.isEmpty() ? "0" : cursor), NO_END_INDEX);
+    MemberFeed feed = new MemberFeed(client, member, parseStart(cursor, 0), NO_END_INDEX);
     try (Quota.Lease _ = feeds.acquireLease(1)) {
       return awaitRead(feed.readNextPage()).formatJson(firstEpoch);
     }
   }
 
   private void readPaymentPages(
-      int member, long firstIndex, long endIndex, Consumer<PaymentFeed.Page> sink) {
+      int member, FeedCursor start, long endIndex, Consumer<PaymentFeed.Page> sink) {
     checkMember(member);
-    checkIndexes(firstIndex, endIndex);
+    checkRange(start, endIndex);
     try (Quota.Lease _ = feeds.acquireLease(1);
-        PaymentFeed feed = new PaymentFeed(client, member, firstIndex, endIndex)) {
+        PaymentFeed feed = new PaymentFeed(client, member, start, endIndex)) {
       while (feed.hasNextPage()) {
         sink.accept(feed.readNextPage(this::awaitRead));
       }
@@ -194,9 +203,10 @@ public final class LogFeeds {
     return code == null ? null : CurrencyCode.parse(code);
   }
 
-  private static void checkIndexes(long firstIndex, long endIndex) {
-    Checks.checkRange("first_index", firstIndex, 0, NO_END_INDEX);
-    Checks.checkRange("end_index", endIndex, firstIndex, NO_END_INDEX);
+  /** A discarded cursor may be above the end of the log, and must not be reported as such. */
+  private void checkRange(FeedCursor start, long endIndex) {
+    Checks.checkRange(
+        "end_index", endIndex, client.resolveCursor(start).firstIndex(), NO_END_INDEX);
   }
 
   /** An unknown member may have joined since the last read. */
@@ -207,16 +217,17 @@ public final class LogFeeds {
     Checks.checkRange("member", member, 0, identity.getConfiguration().memberships().size() - 1);
   }
 
-  private void readPages(long firstIndex, long endIndex, ObjLongConsumer<List<LogEntry>> sink) {
-    checkIndexes(firstIndex, endIndex);
+  private void readPages(
+      FeedCursor start, long endIndex, BiConsumer<List<LogEntry>, FeedCursor> sink) {
+    checkRange(start, endIndex);
     try (Quota.Lease _ = feeds.acquireLease(1);
-        LogFollower follower = client.follow(firstIndex)) {
-      long index = firstIndex;
+        LogFollower follower = client.follow(start)) {
+      long index = start.firstIndex();
       while (index < endIndex) {
         List<LogEntry> entries = awaitRead(follower.readNextPage()).entries();
         int count = (int) Math.min(entries.size(), endIndex - index);
         index += count;
-        sink.accept(entries.subList(0, count), index);
+        sink.accept(entries.subList(0, count), follower.getNextCursor().moveToIndex(index));
       }
     }
   }

@@ -160,6 +160,7 @@ final class ApplicationMessages {
     ReadEventsResponse.Builder response =
         ReadEventsResponse.newBuilder()
             .setNextBatch(page.nextBatch())
+            .setNextCursor(page.nextCursor())
             .setBatchCount(page.batchCount())
             .setLogSize(page.logSize());
     for (ApplicationReads.Event event : page.events()) {

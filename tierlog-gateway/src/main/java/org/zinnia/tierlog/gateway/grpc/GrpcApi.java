@@ -170,10 +170,12 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
             ApplicationReads.Events page =
                 service
                     .getApplication()
-                    .readEvents(request.getMember(), request.getFirstBatch(), lease::acquireMore);
-            ResponseSplitter.splitMessage(
-                    ApplicationMessages.encodeEvents(page), ReadEventsResponse.class)
-                .forEach(sink);
+                    .readEvents(
+                        request.getMember(),
+                        request.getCursor(),
+                        request.getFirstBatch(),
+                        lease::acquireMore);
+            ResponseSplitter.splitEvents(ApplicationMessages.encodeEvents(page)).forEach(sink);
           }
         });
   }
@@ -222,7 +224,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
             service
                 .getFeeds()
                 .followLog(
-                    request.getFirstIndex(),
+                    LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
                     page ->
                         ResponseSplitter.splitEntries(Messages.encodeEntries(page)).forEach(sink)));
@@ -311,7 +313,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 .getFeeds()
                 .followStatementLines(
                     request.getMember(),
-                    request.getFirstIndex(),
+                    LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
                     page -> ResponseSplitter.splitLines(Messages.encodeLines(page)).forEach(sink)));
   }
@@ -341,7 +343,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 .followPayments(
                     request.getMember(),
                     filter,
-                    request.getFirstIndex(),
+                    LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
                     page ->
                         ResponseSplitter.splitPayments(Messages.encodeIncomingPayments(page))
@@ -423,6 +425,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
           case FORBIDDEN -> Status.PERMISSION_DENIED;
           case NOT_FOUND -> Status.NOT_FOUND;
           case OUTCOME_UNKNOWN -> Status.OUT_OF_RANGE;
+          case DISCARDED_CURSOR -> Status.FAILED_PRECONDITION;
           case OVERLOADED -> Status.RESOURCE_EXHAUSTED;
           case UNAVAILABLE -> Status.UNAVAILABLE;
           case TIMEOUT -> Status.DEADLINE_EXCEEDED;

@@ -117,7 +117,11 @@ final class Messages {
           .setClosing(account.closing())
           .setCurrency(Objects.requireNonNullElse(account.currency(), ""));
     }
-    return response.setFirstIndex(statement.firstIndex()).setEndIndex(statement.endIndex()).build();
+    return response
+        .setFirstIndex(statement.firstIndex())
+        .setEndIndex(statement.endIndex())
+        .setTerm(statement.term())
+        .build();
   }
 
   static GetBalanceResponse encodeBalance(AccountBalance balance) {
@@ -141,7 +145,7 @@ final class Messages {
           .setTime(entry.time().toString())
           .setInstruction(wrapBytes(entry.instruction()));
     }
-    return response.setNextIndex(page.nextIndex()).build();
+    return response.setNextIndex(page.nextIndex()).setNextCursor(page.nextCursor()).build();
   }
 
   static FollowIncomingPaymentsResponse encodeIncomingPayments(LogFeeds.PaymentPage page) {
@@ -173,7 +177,7 @@ final class Messages {
             .setCurrency(payment.currency());
       }
     }
-    return response.setNextIndex(page.nextIndex()).build();
+    return response.setNextIndex(page.nextIndex()).setNextCursor(page.nextCursor()).build();
   }
 
   static FollowStatementLinesResponse encodeLines(LogFeeds.LinePage page) {
@@ -198,7 +202,7 @@ final class Messages {
       Optional.ofNullable(line.leg()).ifPresent(message::setLeg);
       Optional.ofNullable(line.reservationId()).ifPresent(message::setReservationId);
     }
-    return response.setNextIndex(page.nextIndex()).build();
+    return response.setNextIndex(page.nextIndex()).setNextCursor(page.nextCursor()).build();
   }
 
   static ByteString wrapBytes(Bytes bytes) {

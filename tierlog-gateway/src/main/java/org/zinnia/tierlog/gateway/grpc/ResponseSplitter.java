@@ -9,7 +9,9 @@ import java.util.function.IntPredicate;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
 import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
+import org.zinnia.tierlog.gateway.v1.ReadEventsResponse;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /** Splits streamed responses into messages that a client with gRPC's default limit accepts. */
 final class ResponseSplitter {
@@ -20,7 +22,7 @@ final class ResponseSplitter {
   private static final int MAX_PART_BYTES = 1 << 20;
 
   /** Leaves room for the message's other fields. */
-  private static final int MAX_ELEMENT_BYTES = MAX_MESSAGE_BYTES - 64;
+  private static final int MAX_ELEMENT_BYTES = MAX_MESSAGE_BYTES - 128;
 
   private ResponseSplitter() {}
 
@@ -39,7 +41,12 @@ final class ResponseSplitter {
     List<FollowLogResponse> parts = splitMessage(page, FollowLogResponse.class);
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getEntries(0).getIndex();
-      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+      parts.set(
+          i - 1,
+          parts.get(i - 1).toBuilder()
+              .setNextIndex(nextIndex)
+              .setNextCursor(moveCursor(page.getNextCursor(), nextIndex))
+              .build());
     }
     return parts;
   }
@@ -61,7 +68,12 @@ final class ResponseSplitter {
                 page.getPayments(offset).getIndex() != page.getPayments(offset - 1).getIndex());
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getPayments(0).getIndex();
-      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+      parts.set(
+          i - 1,
+          parts.get(i - 1).toBuilder()
+              .setNextIndex(nextIndex)
+              .setNextCursor(moveCursor(page.getNextCursor(), nextIndex))
+              .build());
     }
     return parts;
   }
@@ -75,9 +87,27 @@ final class ResponseSplitter {
             offset -> page.getLines(offset).getIndex() != page.getLines(offset - 1).getIndex());
     for (int i = 1; i < parts.size(); i++) {
       long nextIndex = parts.get(i).getLines(0).getIndex();
-      parts.set(i - 1, parts.get(i - 1).toBuilder().setNextIndex(nextIndex).build());
+      parts.set(
+          i - 1,
+          parts.get(i - 1).toBuilder()
+              .setNextIndex(nextIndex)
+              .setNextCursor(moveCursor(page.getNextCursor(), nextIndex))
+              .build());
     }
     return parts;
+  }
+
+  /** The page's cursor follows all of its events, so only the last part has it. */
+  static List<ReadEventsResponse> splitEvents(ReadEventsResponse page) {
+    List<ReadEventsResponse> parts = splitMessage(page, ReadEventsResponse.class);
+    for (int i = 0; i < parts.size() - 1; i++) {
+      parts.set(i, parts.get(i).toBuilder().clearNextCursor().build());
+    }
+    return parts;
+  }
+
+  private static String moveCursor(String cursor, long index) {
+    return FeedCursor.parse(cursor).moveToIndex(index).toString();
   }
 
   /** Each part has all singular fields of {@code message}, and the next elements of its lists. */

@@ -81,10 +81,10 @@ record ApplicationApi(
         Exchange.JSON_TYPE, runQuery().file().formatJson().getBytes(StandardCharsets.UTF_8), true);
   }
 
-  void readEvents(int member) {
+  void readEvents(int member, String cursor) {
     exchange.sendJson(
         HttpStatus.OK_200,
-        reads.readEvents(member, exchange.getQueryNumber(FIRST_BATCH, 0), chargeBytes));
+        reads.readEvents(member, cursor, exchange.getQueryNumber(FIRST_BATCH, 0), chargeBytes));
   }
 
   void getReservation() {

@@ -29,6 +29,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /** Answers one admitted request, by the operation that {@code openapi.yaml} gives for its path. */
 record HttpApi(
@@ -113,26 +114,30 @@ record HttpApi(
           new Route(
               "GET",
               "/v1/members/{member}/events",
-              api -> new ApplicationApi(api).readEvents(api.parseMember()),
+              api -> new ApplicationApi(api).readEvents(api.parseMember(), api.getCursor()),
+              CURSOR,
               ApplicationApi.FIRST_BATCH),
           new Route("GET", "/v1/accounts/{account}/balance", HttpApi::getBalance),
-          new Route("GET", "/v1/log", HttpApi::followLog, FIRST_INDEX, END_INDEX),
+          new Route("GET", "/v1/log", HttpApi::followLog, CURSOR, FIRST_INDEX, END_INDEX),
           new Route(
               "GET",
               "/v1/members/{member}/incoming-payments",
               api -> api.followPayments(PaymentFilter.INCOMING),
+              CURSOR,
               FIRST_INDEX,
               END_INDEX),
           new Route(
               "GET",
               "/v1/members/{member}/payments",
               api -> api.followPayments(PaymentFilter.ALL),
+              CURSOR,
               FIRST_INDEX,
               END_INDEX),
           new Route(
               "GET",
               "/v1/members/{member}/statement-lines",
               HttpApi::followStatementLines,
+              CURSOR,
               FIRST_INDEX,
               END_INDEX),
           new Route(
@@ -192,29 +197,26 @@ record HttpApi(
   }
 
   private void followLog() {
-    service.getFeeds().followLog(getFirstIndex(), getEndIndex(), this::sendPage);
+    service.getFeeds().followLog(parseStart(), getEndIndex(), this::sendPage);
   }
 
   private void followPayments(PaymentFilter filter) {
     service
         .getFeeds()
-        .followPayments(parseMember(), filter, getFirstIndex(), getEndIndex(), this::sendPage);
+        .followPayments(parseMember(), filter, parseStart(), getEndIndex(), this::sendPage);
   }
 
   private void followStatementLines() {
     service
         .getFeeds()
-        .followStatementLines(parseMember(), getFirstIndex(), getEndIndex(), this::sendPage);
+        .followStatementLines(parseMember(), parseStart(), getEndIndex(), this::sendPage);
   }
 
   private void getFeedPage() {
     String page =
         service
             .getFeeds()
-            .readFeedPage(
-                parseMember(),
-                Objects.requireNonNullElse(exchange.getQueryText(CURSOR), ""),
-                exchange.getQueryNumber(FIRST_EPOCH, 0));
+            .readFeedPage(parseMember(), getCursor(), exchange.getQueryNumber(FIRST_EPOCH, 0));
     exchange.writeContent(Exchange.JSON_TYPE, page.getBytes(UTF_8), true);
   }
 
@@ -259,8 +261,12 @@ record HttpApi(
     return Integer.parseInt(pathValue);
   }
 
-  private long getFirstIndex() {
-    return exchange.getQueryNumber(FIRST_INDEX, 0);
+  private String getCursor() {
+    return Objects.requireNonNullElse(exchange.getQueryText(CURSOR), "");
+  }
+
+  private FeedCursor parseStart() {
+    return LogFeeds.parseStart(getCursor(), exchange.getQueryNumber(FIRST_INDEX, 0));
   }
 
   private long getEndIndex() {

@@ -42,6 +42,7 @@ final class Problem extends RuntimeException {
           case FORBIDDEN -> HttpStatus.FORBIDDEN_403;
           case NOT_FOUND -> HttpStatus.NOT_FOUND_404;
           case OUTCOME_UNKNOWN -> HttpStatus.GONE_410;
+          case DISCARDED_CURSOR -> HttpStatus.CONFLICT_409;
           case OVERLOADED -> HttpStatus.TOO_MANY_REQUESTS_429;
           case UNAVAILABLE -> HttpStatus.SERVICE_UNAVAILABLE_503;
           case TIMEOUT -> HttpStatus.GATEWAY_TIMEOUT_504;

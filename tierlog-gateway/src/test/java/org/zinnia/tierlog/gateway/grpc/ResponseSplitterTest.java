@@ -11,7 +11,8 @@ class ResponseSplitterTest {
   /** Bug 48: another member can write an attachment that inflates to 16 MB. */
   @Test
   void omitsOnlyAnAttachmentThatNoDefaultClientCanReceive() {
-    var page = FollowIncomingPaymentsResponse.newBuilder().setNextIndex(2);
+    var page =
+        FollowIncomingPaymentsResponse.newBuilder().setNextCursor("2000:0:0@7").setNextIndex(2);
     page.addPaymentsBuilder()
         .setIndex(0)
         .getPaymentBuilder()
@@ -29,7 +30,8 @@ class ResponseSplitterTest {
   /** Bug 491: a caller that resumed at next_index received some legs twice. */
   @Test
   void keepsTheLegsOfOneInstructionInOneMessage() {
-    var page = FollowIncomingPaymentsResponse.newBuilder().setNextIndex(2000);
+    var page =
+        FollowIncomingPaymentsResponse.newBuilder().setNextCursor("2000:0:0@7").setNextIndex(2000);
     for (int index = 0; index < page.getNextIndex(); index++) {
       for (int leg = 0; leg < 61; leg++) {
         page.addPaymentsBuilder().setIndex(index).setLeg(leg).setTime("2030-01-31T16:15:02.118Z");
@@ -43,6 +45,7 @@ class ResponseSplitterTest {
     for (FollowIncomingPaymentsResponse part : parts) {
       paymentCount += part.getPaymentsCount();
       assertThat(paymentCount).isEqualTo(61 * part.getNextIndex());
+      assertThat(part.getNextCursor()).isEqualTo(part.getNextIndex() + ":0:0@7");
     }
     assertThat(paymentCount).isEqualTo(page.getPaymentsCount());
   }

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * Times each operation of the SDK in a closed loop, and checks every answer against the receipts of
@@ -120,7 +121,11 @@ public final class OperationBench {
         1,
         1,
         log.length,
-        _ -> followUntil(reader.follow(firstIndex), firstIndex + log.length - 1, checkPage));
+        _ ->
+            followUntil(
+                reader.follow(FeedCursor.createInCurrentTerm(firstIndex)),
+                firstIndex + log.length - 1,
+                checkPage));
     for (int count : List.of(1, LONG_RANGE_COUNT)) {
       timeCalls(
           "read a range of " + count,
@@ -180,7 +185,7 @@ public final class OperationBench {
         "submit, until another member's follower has it",
         _ -> {
           long index = writer.getFloor();
-          return followUntil(reader.follow(index), index, _ -> {})
+          return followUntil(reader.follow(FeedCursor.createInCurrentTerm(index)), index, _ -> {})
               .thenCombine(submitInstruction(Load.DEFAULT_PAYLOAD_BYTES), (_, receipt) -> receipt);
         });
   }

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.history.HistoryEvent;
 import org.zinnia.tierlog.lab.history.HistoryWriter;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * Clients that follow the log from its end and change replica every few seconds. Each verified page
@@ -39,7 +40,7 @@ final class Readers implements AutoCloseable {
    * Starts a reader on a client that nothing else uses, at the log size that the client last saw.
    */
   void startReader(int reader, TierlogClient client) {
-    LogFollower follower = client.follow(client.getFloor());
+    LogFollower follower = client.follow(FeedCursor.createInCurrentTerm(client.getFloor()));
     followers.add(follower);
     results.add(
         CompletableFuture.runAsync(

@@ -7,8 +7,10 @@ import java.util.List;
  *
  * @param firstBatch the number of the first, counted from 0
  * @param feedSize how many batches the feed has in the certified state
+ * @param feedEndIndex the {@link FeedHead#endIndex} of that state
  */
-public record EventPage(long firstBatch, List<FeedBatch> batches, long feedSize) {
+public record EventPage(
+    long firstBatch, List<FeedBatch> batches, long feedSize, long feedEndIndex) {
   public EventPage {
     batches = List.copyOf(batches);
   }

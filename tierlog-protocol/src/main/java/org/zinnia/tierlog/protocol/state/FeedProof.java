@@ -54,7 +54,7 @@ public record FeedProof(
         member,
         cursor,
         batchCount);
-    return new EventPage(firstBatch, batches, batchCount);
+    return new EventPage(firstBatch, batches, batchCount, head.endIndex());
   }
 
   /** Returns where the feed ends, without checking the batches. */
