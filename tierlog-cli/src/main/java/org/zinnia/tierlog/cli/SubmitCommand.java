@@ -315,7 +315,11 @@ final class SubmitCommand implements Callable<Integer> {
         throw e;
       }
       output.printProgress(Objects.toString(conflict.getMessage()));
-      String winnerFile = writeReceipt(writer, conflict.getWinner(), ".conflict");
+      String winnerFile =
+          conflict
+              .findWinner()
+              .map(winner -> writeReceipt(writer, winner, ".conflict"))
+              .orElse(null);
       if (!conflict.isOwnToken()) {
         return new Result(id, "conflict", null, null, winnerFile);
       }
@@ -357,7 +361,7 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private boolean isFinal(Result result) {
-    return result.receipt() != null
+    return (result.receipt() != null || result.status().equals("conflict"))
         && !result.status().equals("token_reused")
         && (result.index() == null || !waitsForOutcome || result.outcome() != null);
   }

@@ -68,12 +68,14 @@ final class Batcher {
   private static final class HeldInstruction {
     final RetryToken token;
     final long term;
+    final IdentifierOrigin origin;
     final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
     Bytes instruction;
     boolean isReleased;
     boolean isPrepared;
 
-    HeldInstruction(RetryToken token, long term, Bytes instruction) {
+    HeldInstruction(RetryToken token, long term, IdentifierOrigin origin, Bytes instruction) {
+      this.origin = origin;
       this.term = term;
       this.token = token;
       this.instruction = instruction;
@@ -186,11 +188,32 @@ final class Batcher {
       RetryToken token = entry.getKey();
       StreamState stream = getStream(token.id());
       while (stream.nextSequence < token.id().sequence()) {
-        var _ = appendRetry(stream, createNextToken(stream), Bytes.EMPTY);
+        fillGap(stream, createNextToken(stream));
       }
       receipts.put(token, appendRetry(stream, token, entry.getValue()));
     }
     return receipts;
+  }
+
+  private synchronized void fillGap(StreamState stream, RetryToken token) {
+    if (!isClosed) {
+      refillIfRevoked(stream, token, appendRetry(stream, token, Bytes.EMPTY));
+    }
+  }
+
+  /**
+   * No caller repeats the empty instruction that fills a gap. It moves no money, so it is safe to
+   * sign it again even if its token has lost a conflict.
+   */
+  private void refillIfRevoked(
+      StreamState stream, RetryToken token, CompletableFuture<Receipt> receipt) {
+    var _ =
+        receipt.whenComplete(
+            (_, error) -> {
+              if (error instanceof RevokedException) {
+                fillGap(stream, token);
+              }
+            });
   }
 
   private void checkRoomForRetries(List<Map.Entry<RetryToken, Bytes>> sortedEntries) {
@@ -230,7 +253,7 @@ final class Batcher {
     Draft draft = stream.openRetryDraft;
     if (draft == null || !draft.canAppend(token, term, instruction, getBundleLimitBytes())) {
       sealRetryDraft(stream);
-      draft = new Draft(token, term);
+      draft = new Draft(token, term, null);
       stream.openRetryDraft = draft;
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
@@ -311,7 +334,11 @@ final class Batcher {
 
   private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {
     HeldInstruction held =
-        new HeldInstruction(createNextToken(stream), cluster.getLatestTerm(), instruction.copy());
+        new HeldInstruction(
+            createNextToken(stream),
+            cluster.getLatestTerm(),
+            IdentifierOrigin.createNow(cluster),
+            instruction.copy());
     stream.heldInstructions.add(held);
     stream.nextSequence++;
     bufferedBytes += Draft.getCharge(instruction);
@@ -324,6 +351,7 @@ final class Batcher {
       bufferedBytes -= held.instruction.getLength();
       held.instruction = Bytes.EMPTY;
       held.isPrepared = false;
+      refillIfRevoked(stream, held.token, held.receipt);
     }
     held.isReleased = true;
     Deque<HeldInstruction> queue = stream.heldInstructions;
@@ -339,7 +367,7 @@ final class Batcher {
     if (draft == null
         || !draft.canAppend(token, held.term, held.instruction, getBundleLimitBytes())) {
       sealOpenDraft(stream);
-      draft = new Draft(token, held.term);
+      draft = new Draft(token, held.term, held.origin);
       stream.openDraft = draft;
       cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
@@ -388,6 +416,7 @@ final class Batcher {
     int chargedBytes = draft.chargedBytes;
     long firstSequence = draft.firstToken.id().sequence();
     boolean hasRecordedToken = draft.hasRecordedToken;
+    IdentifierOrigin origin = draft.origin;
     stream.unresolvedBundleCount++;
     stream.queuedBundleCount++;
     queuedBytes += chargedBytes;
@@ -415,6 +444,11 @@ final class Batcher {
           @Override
           public boolean canSignInLaterTerm() {
             return !hasRecordedToken && stream.lastConflictSequence < firstSequence;
+          }
+
+          @Override
+          public boolean isWithinRetention() {
+            return origin != null && origin.isWithinRetention(cluster);
           }
         };
     cluster

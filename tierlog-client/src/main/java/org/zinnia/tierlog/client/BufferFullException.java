@@ -5,6 +5,7 @@ public final class BufferFullException extends TierlogException {
   private static final long serialVersionUID = 1;
 
   BufferFullException() {
-    super("the client's buffer is full (maxBufferedBytes); submit again after a receipt arrives");
+    super(
+        "the client's buffer is full (maxBufferedBytes); repeat this call after a receipt arrives");
   }
 }

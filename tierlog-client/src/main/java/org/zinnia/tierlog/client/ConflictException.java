@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.client;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -9,7 +11,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public final class ConflictException extends TierlogException {
   private static final long serialVersionUID = 1;
 
-  private final transient Receipt winner;
+  private final transient @Nullable Receipt winner;
   private final boolean isOwnToken;
 
   ConflictException(Receipt winner, boolean isOwnToken) {
@@ -26,6 +28,13 @@ public final class ConflictException extends TierlogException {
     this.isOwnToken = isOwnToken;
   }
 
+  /** For a winner that was pruned before the instruction can have been. */
+  ConflictException(InstructionId id) {
+    super("conflict: identifier " + id + " was used by another instruction, which is pruned");
+    this.winner = null;
+    this.isOwnToken = false;
+  }
+
   /**
    * Returns whether the winner has this submission's own retry token, and is not the empty
    * instruction of a {@link PreparedSubmission} that was closed unsent. An earlier attempt has then
@@ -35,8 +44,18 @@ public final class ConflictException extends TierlogException {
     return isOwnToken;
   }
 
-  /** Returns the verified receipt of the instruction that holds the identifier. */
+  /** Returns the verified receipt of the instruction that holds the identifier, unless pruned. */
+  public Optional<Receipt> findWinner() {
+    return Optional.ofNullable(winner);
+  }
+
+  /**
+   * Like {@link #findWinner}. The conflict of a retry or of {@link TierlogClient#submitBundle}
+   * always has a winner.
+   *
+   * @throws IllegalStateException if the winner is pruned
+   */
   public Receipt getWinner() {
-    return winner;
+    return findWinner().orElseThrow(() -> new IllegalStateException(getMessage()));
   }
 }

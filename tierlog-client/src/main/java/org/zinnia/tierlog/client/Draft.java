@@ -3,6 +3,7 @@ package org.zinnia.tierlog.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Instructions with consecutive identifiers that are not yet signed. */
@@ -27,7 +28,11 @@ final class Draft {
   /** Whether another client may have one of the retry tokens, and see it lose a conflict. */
   boolean hasRecordedToken;
 
-  Draft(RetryToken firstToken, long term) {
+  /** That of the first and thus oldest identifier, or null for a retry, whose age is unknown. */
+  final @Nullable IdentifierOrigin origin;
+
+  Draft(RetryToken firstToken, long term, @Nullable IdentifierOrigin origin) {
+    this.origin = origin;
     this.term = term;
     this.firstToken = firstToken;
   }

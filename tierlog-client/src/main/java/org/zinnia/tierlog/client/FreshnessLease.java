@@ -22,9 +22,12 @@ final class FreshnessLease {
    */
   record Reading(long monotonicMs, long wallClockMs) {
     boolean isCoveredBy(Reading leaseStart) {
-      long elapsedMs = monotonicMs - leaseStart.monotonicMs;
-      return elapsedMs < 0
-          || Math.max(elapsedMs, wallClockMs - leaseStart.wallClockMs) < DURATION_MS;
+      return monotonicMs < leaseStart.monotonicMs || measureSince(leaseStart) < DURATION_MS;
+    }
+
+    /** Returns the longer of the two clocks' elapsed times, in milliseconds. */
+    long measureSince(Reading earlier) {
+      return Math.max(monotonicMs - earlier.monotonicMs, wallClockMs - earlier.wallClockMs);
     }
   }
 

@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.client;
 
+import io.grpc.Status;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,26 +115,9 @@ final class LookUpResolver {
   /** Returns how many instructions the answer covered. */
   private CompletableFuture<Integer> lookUp(
       long requestId, PendingBundle bundle, InstructionId id) {
-    CompletableFuture<Integer> runLength =
-        bundle.getUnresolvedCount() == 1
-            ? queries
-                .lookUp(attempt, id)
-                .thenApply(
-                    receipt -> {
-                      bundle.resolveInstruction(requireFound(receipt, id));
-                      return 1;
-                    })
-            : queries
-                .lookUpRun(attempt, id)
-                .thenApply(
-                    found -> {
-                      OrderedRun ordered = requireFound(found, id);
-                      bundle.resolveOtherRun(ordered);
-                      return ordered.getRun().getInstructionCount();
-                    });
     // At once, since another look-up of the round may never return.
-    return runLength
-        .exceptionally(error -> resolvePruned(bundle, id, error))
+    return askReplica(attempt, bundle, id)
+        .exceptionallyCompose(error -> resolvePruned(bundle, id, error))
         .whenComplete(
             (_, _) -> {
               if (bundle.isResolved()) {
@@ -139,13 +126,87 @@ final class LookUpResolver {
             });
   }
 
-  /**
-   * Fails the bundle's instructions that {@code error} proves to be pruned, and rethrows any other
-   * error.
-   */
-  private static int resolvePruned(PendingBundle bundle, InstructionId id, Throwable error) {
+  private CompletableFuture<Integer> askReplica(
+      ReplicaQueries.Attempt target, PendingBundle bundle, InstructionId id) {
+    return bundle.getUnresolvedCount() == 1
+        ? queries
+            .lookUp(target, id)
+            .thenApply(
+                receipt -> {
+                  bundle.resolveInstruction(requireFound(receipt, id));
+                  return 1;
+                })
+        : queries
+            .lookUpRun(target, id)
+            .thenApply(
+                found -> {
+                  OrderedRun ordered = requireFound(found, id);
+                  bundle.resolveOtherRun(ordered);
+                  return ordered.getRun().getInstructionCount();
+                });
+  }
+
+  /** Ends the bundle's instructions that {@code error} proves to be pruned, or else repeats it. */
+  private CompletableFuture<Integer> resolvePruned(
+      PendingBundle bundle, InstructionId id, Throwable error) {
     PrunedHistoryException pruned =
         PrunedHistoryException.findIn(error).orElseThrow(() -> new CompletionException(error));
+    return bundle.isWithinRetention()
+        ? askAllVoters(bundle, id)
+        : CompletableFuture.completedFuture(failPruned(bundle, id, pruned));
+  }
+
+  /**
+   * If a correct replica has pruned an identifier that is this new, another writer had used it. The
+   * proof of a horizon does not show that: it rests on the log's time, which a lying leader can
+   * advance by minutes. So this waits for a receipt, or for more than f replicas that have pruned
+   * it.
+   */
+  private CompletableFuture<Integer> askAllVoters(PendingBundle bundle, InstructionId id) {
+    List<Integer> voters = cluster.getConfiguration().listVoters();
+    int faultyCount = (voters.size() - 1) / 3;
+    List<PrunedHistoryException> claims = new ArrayList<>();
+    CompletableFuture<Integer> result = new CompletableFuture<>();
+    List<CompletableFuture<?>> answers = new ArrayList<>();
+    for (int voter : voters) {
+      answers.add(
+          askReplica(new ReplicaQueries.Attempt(voter, attempt.timeoutMs()), bundle, id)
+              .whenComplete(
+                  (runLength, error) -> {
+                    if (error == null) {
+                      result.complete(runLength);
+                    } else {
+                      PrunedHistoryException.findIn(error).ifPresent(claims::add);
+                      if (claims.size() > faultyCount && !result.isDone()) {
+                        result.complete(resolveConfirmed(bundle, id, claims));
+                      }
+                    }
+                  }));
+    }
+    var _ =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+            .whenComplete(
+                (_, _) ->
+                    result.completeExceptionally(
+                        Status.UNAVAILABLE
+                            .withDescription("too few replicas confirm that " + id + " is pruned")
+                            .asRuntimeException()));
+    return result;
+  }
+
+  private static int resolveConfirmed(
+      PendingBundle bundle, InstructionId id, List<PrunedHistoryException> claims) {
+    PrunedHistoryException lowest =
+        Collections.min(claims, Comparator.comparingLong(PrunedHistoryException::getFirstSequence));
+    if (bundle.isWithinRetention()) {
+      bundle.resolvePrunedConflicts(lowest.getFirstSequence());
+    }
+    return failPruned(bundle, id, lowest);
+  }
+
+  /** Fails the pruned instructions that have no result, and returns how many the proof covers. */
+  private static int failPruned(
+      PendingBundle bundle, InstructionId id, PrunedHistoryException pruned) {
     bundle.failBelowSequence(pruned.getFirstSequence(), pruned);
     return Math.clamp(pruned.getFirstSequence() - id.sequence(), 1, Limits.MAX_BUNDLE_INSTRUCTIONS);
   }

@@ -36,6 +36,11 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     default boolean canSignInLaterTerm() {
       return false;
     }
+
+    /** Returns whether the retry tokens are too new for a correct replica to have pruned them. */
+    default boolean isWithinRetention() {
+      return false;
+    }
   }
 
   private final ClusterAccess cluster;
@@ -226,6 +231,21 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     receipts.subList(0, count).forEach(receipt -> receipt.completeExceptionally(error));
   }
 
+  boolean isWithinRetention() {
+    return owner.isWithinRetention();
+  }
+
+  /** Takes the proof that pruned instructions of other writers precede {@code endSequence}. */
+  void resolvePrunedConflicts(long endSequence) {
+    for (int position = unresolved.nextSetBit(0);
+        position >= 0 && header.firstSequence() + position < endSequence;
+        position = unresolved.nextSetBit(position + 1)) {
+      markResolved(position, /* isConflict= */ true);
+      InstructionId id = new InstructionId(header.stream(), header.firstSequence() + position);
+      receipts.get(position).completeExceptionally(new ConflictException(id));
+    }
+  }
+
   void fail(Throwable error) {
     receipts.forEach(receipt -> receipt.completeExceptionally(error));
   }
@@ -242,20 +262,24 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   }
 
   /** Frees the buffer before the last receipt completes, so that its callback can submit again. */
-  private void completeReceipt(Receipt receipt, boolean isConflict) {
-    int position = getPosition(receipt);
-    if (!unresolved.get(position)) {
-      return;
-    }
+  private void markResolved(int position, boolean isConflict) {
     if (isConflict) {
       hasConflict = true;
-      owner.onConflict(receipt.getId().sequence());
+      owner.onConflict(header.firstSequence() + position);
     }
     unresolved.clear(position);
     if (unresolved.isEmpty()) {
       markDequeued();
       owner.onResolved(hasConflict);
     }
+  }
+
+  private void completeReceipt(Receipt receipt, boolean isConflict) {
+    int position = getPosition(receipt);
+    if (!unresolved.get(position)) {
+      return;
+    }
+    markResolved(position, isConflict);
     if (isConflict) {
       // A submission that was closed unsent leaves an empty instruction under its own token.
       boolean isOwnToken =

@@ -37,6 +37,11 @@ abstract class ClientTestBase {
     useCluster(FakeCluster.createWithVersion(protocolVersion));
   }
 
+  void restartWithRetention(long retentionS) throws Exception {
+    stopCluster();
+    useCluster(FakeCluster.createWithRetention(retentionS));
+  }
+
   ClientBuilder newClient() {
     return context.newClient(0, FakeCluster.getKeys(0).client());
   }

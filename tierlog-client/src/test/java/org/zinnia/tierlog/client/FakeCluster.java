@@ -129,6 +129,27 @@ public final class FakeCluster implements AutoCloseable {
         new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion);
   }
 
+  static FakeCluster createWithRetention(long retentionS)
+      throws IOException, GeneralSecurityException {
+    return new FakeCluster(
+        new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, "")
+            .withRetentionS(retentionS));
+  }
+
+  /** Advances the log's time by the retention period, and returns the state that has expired. */
+  FakeLog.Snapshot expireHistory() {
+    FakeLog.Snapshot base = log.getLatest();
+    log.timeOffsetMs =
+        base.order.checkpoint().timestampMs() + 1000 * genesis.parameters().retentionS();
+    log.commitEmptyBlocks(1);
+    return base;
+  }
+
+  void pruneHistory() {
+    FakeLog.Snapshot base = expireHistory();
+    replicas.forEach(replica -> replica.horizon = base);
+  }
+
   /** Makes every replica report a healthy status, and refuse all other calls. */
   public void refuseAllCalls() {
     setBehaviorOfAll(FakeReplica.Behavior.REFUSING);

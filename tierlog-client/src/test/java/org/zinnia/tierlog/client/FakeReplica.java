@@ -25,6 +25,8 @@ import org.zinnia.tierlog.protocol.api.FollowRequest;
 import org.zinnia.tierlog.protocol.api.GetBalanceRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
+import org.zinnia.tierlog.protocol.api.GetHorizonRequest;
+import org.zinnia.tierlog.protocol.api.GetHorizonResponse;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesRequest;
 import org.zinnia.tierlog.protocol.api.GetNextSequencesResponse;
 import org.zinnia.tierlog.protocol.api.GetOutcomesRequest;
@@ -63,6 +65,7 @@ import org.zinnia.tierlog.protocol.proof.BlockBoundsProof;
 import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.protocol.proof.BlockSlice;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
+import org.zinnia.tierlog.protocol.proof.HorizonProof;
 import org.zinnia.tierlog.protocol.proof.InstructionProof;
 import org.zinnia.tierlog.protocol.proof.OutcomePages;
 import org.zinnia.tierlog.protocol.proof.RunProof;
@@ -136,6 +139,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   /** If set, the replica is cut off, and has nothing later. */
   volatile Snapshot lastSnapshot;
+
+  /** If set, look-ups of the instructions in this state are answered as pruned. */
+  volatile Snapshot horizon;
 
   volatile FakeLog log;
 
@@ -239,7 +245,26 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   }
 
   @Override
+  public void getHorizon(GetHorizonRequest request, StreamObserver<GetHorizonResponse> responses) {
+    answerRead(
+        responses,
+        snapshot ->
+            GetHorizonResponse.newBuilder()
+                .setProof(
+                    WireBytes.encodeField(
+                        new HorizonProof(horizon.order, horizon.summary, snapshot.order)))
+                .setCounters(WireBytes.encodeField(horizon.proveCounters(request.getMember())))
+                .build());
+  }
+
+  @Override
   public void lookUp(LookUpRequest request, StreamObserver<LookUpResponse> responses) {
+    if (horizon != null
+        && request.getSequence()
+            < horizon.proveCounters(request.getMember()).getNextSequence(request.getStream())) {
+      responses.onError(Status.OUT_OF_RANGE.asRuntimeException());
+      return;
+    }
     answerRead(
         responses,
         snapshot -> {
