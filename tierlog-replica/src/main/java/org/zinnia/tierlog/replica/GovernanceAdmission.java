@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -69,16 +70,35 @@ final class GovernanceAdmission {
             resultListener);
     deadline.restart(epoch.getParameters().blockTimeoutMs());
     for (int voter : remainingVoters) {
+      boolean keepsKeys =
+          next.getMember(voter)
+              .listReplicaKeys()
+              .equals(current.getMember(voter).listReplicaKeys());
       outbox.send(
           voter,
           new PeerMessage.ReadinessQuery(
-              epoch.getNumber(), next.application().jarSha256(), next.getMember(voter)));
+              epoch.getNumber(), next.application().jarSha256(), keepsKeys ? null : record));
     }
   }
 
-  /** The caller has checked that this replica votes in the query's epoch. */
-  void answerQuery(int sender, PeerMessage.ReadinessQuery query) {
-    outbox.send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
+  /**
+   * Confirms a query if {@code keys} has the next keys. The keyring parses certificates and reads
+   * files, so it gets only a description that a quorum has signed, never one that the sender chose.
+   *
+   * @param epoch the query's, in which this replica votes
+   */
+  void answerQuery(int sender, PeerMessage.ReadinessQuery query, Epoch epoch, Keyring keys) {
+    Configuration next = epoch.getConfiguration();
+    GovernanceRecord record = query.keyRotation();
+    if (record != null) {
+      if (record.findFault(epoch, clock.getWallClockMs()) != null) {
+        return;
+      }
+      next = next.applyProposal(record.proposal());
+    }
+    if (keys.hasKeys(next.getMember(outbox.getSelf()))) {
+      outbox.send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
+    }
   }
 
   void onReply(int sender, PeerMessage.ReadinessReply reply) {

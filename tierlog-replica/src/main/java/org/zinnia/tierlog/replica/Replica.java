@@ -746,9 +746,8 @@ public final class Replica {
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
       case PeerMessage.ReadinessQuery query -> {
         if (isVotingIn(query.epoch())
-            && tierServices.keys().hasKeys(query.nextDescription())
             && (query.jarSha256() == null || listener.hasApplicationJar(query.jarSha256()))) {
-          governance.answerQuery(sender, query);
+          governance.answerQuery(sender, query, getEpoch(), tierServices.keys());
         }
       }
       case PeerMessage.Scoped message -> {

@@ -16,7 +16,6 @@ import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
-import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
@@ -506,8 +505,11 @@ public sealed interface PeerMessage extends Encodable {
   /**
    * Asks a replica to confirm that it votes in {@code epoch}, and has the jar and the keys of the
    * next configuration. One that does not stays silent.
+   *
+   * @param keyRotation the record, if it replaces the receiver's keys or certificate
    */
-  record ReadinessQuery(long epoch, @Nullable Hash jarSha256, Member nextDescription)
+  record ReadinessQuery(
+      long epoch, @Nullable Hash jarSha256, @Nullable GovernanceRecord keyRotation)
       implements PeerMessage {}
 
   /**

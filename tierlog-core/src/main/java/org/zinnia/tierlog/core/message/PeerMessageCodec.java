@@ -21,7 +21,6 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
-import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.Promotion;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -114,7 +113,7 @@ public final class PeerMessageCodec {
           out.writeByte(READINESS_QUERY)
               .writeLong(m.epoch())
               .writeOptional(m.jarSha256())
-              .write(m.nextDescription());
+              .writeOptional(m.keyRotation());
       case PeerMessage.ReadinessReply m ->
           out.writeByte(READINESS_REPLY).writeLong(m.epoch()).writeInt(m.maxProtocolVersion());
       case PeerMessage.ClockQuery m -> out.writeByte(CLOCK_QUERY).writeLong(m.sentAtMs());
@@ -219,7 +218,9 @@ public final class PeerMessageCodec {
           new PeerMessage.MemberRecordReport(EngineId.decode(in), MemberRecord.decode(in));
       case READINESS_QUERY ->
           new PeerMessage.ReadinessQuery(
-              in.readLong(), in.readOptional(Hash::decode), Member.decode(in));
+              in.readLong(),
+              in.readOptional(Hash::decode),
+              in.readOptional(GovernanceRecord::decode));
       case READINESS_REPLY -> new PeerMessage.ReadinessReply(in.readLong(), in.readInt());
       case CLOCK_QUERY -> new PeerMessage.ClockQuery(in.readLong());
       case CLOCK_REPLY -> new PeerMessage.ClockReply(in.readLong(), in.readLong());

@@ -32,7 +32,8 @@ public final class DenylistReset implements ServerHooks {
 
   /** The modules that hold a replica's values and its shell, but none of its protocol state. */
   private static final Pattern SKIPPED_PACKAGES =
-      Pattern.compile("org\\.zinnia\\.tierlog\\.(protocol|storage|ledger|lab)\\b|\\.message\\.");
+      Pattern.compile(
+          "org\\.zinnia\\.tierlog\\.(protocol|storage|ledger|server|lab)\\b|\\.message\\.");
 
   private final BooleanSupplier isEnabled;
   private final List<Runnable> resets = new ArrayList<>();

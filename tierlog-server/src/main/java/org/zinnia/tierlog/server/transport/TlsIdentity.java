@@ -34,6 +34,7 @@ public final class TlsIdentity {
    * @throws IllegalArgumentException if either is malformed, or they do not belong together
    */
   public TlsIdentity(Bytes privateKey, Bytes certificate) {
+    boolean isKeyPair;
     try {
       this.key =
           KeyFactory.getInstance("EC")
@@ -42,11 +43,12 @@ public final class TlsIdentity {
           (X509Certificate)
               CertificateFactory.getInstance("X.509")
                   .generateCertificate(new ByteArrayInputStream(certificate.toArray()));
-      Checks.checkArgument(
-          isKeyPair(), "the TLS key does not match the certificate in the genesis");
-    } catch (GeneralSecurityException e) {
+      isKeyPair = isKeyPair();
+    } catch (GeneralSecurityException | RuntimeException e) {
+      // Providers also throw unchecked exceptions, as for an Ed25519 public key of 0 bytes.
       throw new IllegalArgumentException("the TLS key or certificate is malformed: " + e, e);
     }
+    Checks.checkArgument(isKeyPair, "the TLS key does not match the certificate in the genesis");
   }
 
   /** Starts a TLS 1.3 server context that presents this identity. */
