@@ -2,7 +2,6 @@ package org.zinnia.tierlog.server.api;
 
 import io.grpc.Context;
 import io.grpc.Contexts;
-import io.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -34,15 +34,12 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
  * observer serves only its owner, and only reads. GetBoundaries needs neither of the first two:
  * every receipt shows the same certificates. ProveFreshness needs no token: its blocks hold no
  * instruction, and governance officers have no client key.
+ *
+ * <p>It also ends the calls that it has admitted: when their key is revoked, or their request does
+ * not arrive.
  */
 final class AccessInterceptor implements ServerInterceptor {
   private static final Context.Key<MemberQuota> CALLER = Context.key("tierlog-caller");
-
-  private static final Context.Key<BooleanSupplier> AUTHORIZATION =
-      Context.key("tierlog-authorization");
-
-  /** The member id under which all calls without a valid token share one quota. */
-  private static final int ANONYMOUS = -1;
 
   /** What any caller may ask of any node. None of it reveals the log's content. */
   private static final Set<String> METADATA_METHODS =
@@ -60,12 +57,15 @@ final class AccessInterceptor implements ServerInterceptor {
   private final BooleanSupplier isActive;
   private final ApiLimits limits;
   private final Map<Integer, MemberQuota> quotas = new ConcurrentHashMap<>();
+  private final Set<OpenCall<?, ?>> openCalls = ConcurrentHashMap.newKeySet();
+  private final AnonymousCalls anonymousCalls;
 
   AccessInterceptor(EpochChain epochs, int siteId, BooleanSupplier isActive, ApiLimits limits) {
     this.epochs = epochs;
     this.siteId = siteId;
     this.isActive = isActive;
     this.limits = limits;
+    this.anonymousCalls = new AnonymousCalls(limits.maxUnaryCalls());
   }
 
   /** Returns the quota of the member whose call the current thread is handling. */
@@ -73,9 +73,19 @@ final class AccessInterceptor implements ServerInterceptor {
     return Objects.requireNonNull(CALLER.get(), "the call has not passed the interceptor");
   }
 
-  /** Returns a test of whether the key that opened the current thread's call is still valid. */
-  static BooleanSupplier getAuthorization() {
-    return Objects.requireNonNull(AUTHORIZATION.get(), "the call has not passed the interceptor");
+  /** Ends each call whose key has been revoked, or whose request is overdue. */
+  void endInvalidCalls() {
+    long nowNs = System.nanoTime();
+    for (OpenCall<?, ?> call : openCalls) {
+      call.endIfRevoked();
+      if (call.isAwaitingRequest()
+          && TimeUnit.NANOSECONDS.toMillis(nowNs - call.getOpenedNs())
+              > limits.requestTimeoutMs()) {
+        call.endCall(
+            Status.UNAVAILABLE.withDescription(
+                "the request has not arrived within " + limits.requestTimeoutMs() + " ms"));
+      }
+    }
   }
 
   @Override
@@ -95,7 +105,7 @@ final class AccessInterceptor implements ServerInterceptor {
       if (!isBoundaryQuery && !isMethod(method, LogGrpc.getProveFreshnessMethod())) {
         return refuseCall(call, Status.UNAUTHENTICATED, "invalid client token: " + e.getMessage());
       }
-      caller = new Caller(ANONYMOUS, () -> false);
+      caller = new Caller(MemberQuota.ANONYMOUS, () -> true);
     }
     String denial = findDenial(caller.member(), ownMember, method.getFullMethodName());
     if (denial != null) {
@@ -112,30 +122,34 @@ final class AccessInterceptor implements ServerInterceptor {
     }
     boolean isUnary = method.getType() == MethodDescriptor.MethodType.UNARY;
     Semaphore calls = isUnary ? quota.unaryCalls() : quota.streamingCalls();
-    if (!calls.tryAcquire()) {
+    boolean isAnonymous = caller.member() == MemberQuota.ANONYMOUS;
+    if (!isAnonymous && !calls.tryAcquire()) {
       return refuseCall(
           call,
           Status.RESOURCE_EXHAUSTED,
           "member %d has too many %s calls in progress on replica %d"
               .formatted(quota.member(), isUnary ? "unary" : "streaming", ownMember));
     }
-    Context context =
-        Context.current().withValues(CALLER, quota, AUTHORIZATION, caller.isAuthorized());
-    // gRPC ends each call with exactly one of these two events, once its responses have left.
-    return new SimpleForwardingServerCallListener<>(
-        Contexts.interceptCall(context, call, headers, next)) {
-      @Override
-      public void onComplete() {
-        calls.release();
-        super.onComplete();
-      }
-
-      @Override
-      public void onCancel() {
-        calls.release();
-        super.onCancel();
-      }
-    };
+    OpenCall<Q, R> open =
+        new OpenCall<>(
+            call,
+            caller.isAuthorized(),
+            ended -> {
+              openCalls.remove(ended);
+              if (isAnonymous) {
+                anonymousCalls.removeCall(ended);
+              } else {
+                calls.release();
+              }
+            });
+    openCalls.add(open);
+    if (isAnonymous) {
+      anonymousCalls.addCall(open);
+    }
+    // The key may have been revoked since the token's check.
+    open.endIfRevoked();
+    Context context = Context.current().withValue(CALLER, quota);
+    return open.startHandler(() -> Contexts.interceptCall(context, open, headers, next));
   }
 
   private static boolean isMethod(MethodDescriptor<?, ?> method, MethodDescriptor<?, ?> expected) {

@@ -42,7 +42,7 @@ final class FreshnessProver {
   private static final int MAX_STARTED_ROUNDS = 8;
 
   /** Stands for a member id. Only the single round in flight limits the replica's own checks. */
-  private static final int READINESS_CHECK = -1;
+  private static final int READINESS_CHECK = MemberQuota.ANONYMOUS - 1;
 
   private static final class Round {
     /** By the identity of each call's leaf, so that a cancelled call removes only its own. */

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import org.zinnia.tierlog.mempool.entry.LogCondition;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.FindBlockResponse;
@@ -124,10 +123,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
         (ServerCallStreamObserver<RangeResponse>) observer;
     Semaphore readySignals = new Semaphore(0);
     responses.setOnReadyHandler(readySignals::release);
-    BooleanSupplier isAuthorized = AccessInterceptor.getAuthorization();
-    startRead(
-        responses,
-        scope -> handlers.followLog(request, scope, responses, readySignals, isAuthorized));
+    startRead(responses, scope -> handlers.followLog(request, scope, responses, readySignals));
   }
 
   @Override

@@ -54,6 +54,8 @@ public final class LogService implements BindableService, AutoCloseable {
   /** A request for replies lasts about 3 s, and is renewed while anything waits for them. */
   private static final long REPLY_REQUEST_INTERVAL_MS = 1000;
 
+  private static final long CALL_CHECK_INTERVAL_MS = 1000;
+
   private final ScheduledThreadPoolExecutor submitThread =
       new ScheduledThreadPoolExecutor(
           1,
@@ -120,13 +122,21 @@ public final class LogService implements BindableService, AutoCloseable {
             new BlockPages(log),
             new FeedProver(executionStore.getEventStore(), log, blocks, System::nanoTime),
             freshness);
+    AccessInterceptor access = new AccessInterceptor(epochs, member, this::isServing, limits);
     definition =
         ServerInterceptors.intercept(
             LogGrpc.bindService(
                 new LogEndpoints(
                     epochs, member, replica, submitHandler, handlers, horizons, reads)),
             new EgressInterceptor(egress),
-            new AccessInterceptor(epochs, member, this::isServing, limits));
+            access);
+    epochs.addListener(_ -> runOnSubmitThread(access::endInvalidCalls));
+    var _ =
+        submitThread.scheduleWithFixedDelay(
+            guardTask(access::endInvalidCalls),
+            CALL_CHECK_INTERVAL_MS,
+            CALL_CHECK_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
     var _ =
         submitThread.scheduleWithFixedDelay(
             guardTask(this::renewReplyRequest),

@@ -9,6 +9,9 @@ record MemberQuota(
     Semaphore streamingCalls,
     Semaphore reads,
     Semaphore bundles) {
+  /** The member id under which all calls without a valid token share one quota. */
+  static final int ANONYMOUS = -1;
+
   static MemberQuota create(int member, ApiLimits limits) {
     return new MemberQuota(
         member,

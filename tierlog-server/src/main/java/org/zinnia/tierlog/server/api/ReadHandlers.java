@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
@@ -208,8 +207,7 @@ final class ReadHandlers {
       FollowRequest request,
       Scope scope,
       ServerCallStreamObserver<RangeResponse> responses,
-      Semaphore readySignals,
-      BooleanSupplier isAuthorized)
+      Semaphore readySignals)
       throws InterruptedException, StatusException {
     long nextIndex = checkCounter("first_index", request.getFirstIndex());
     long minIndex = checkCounter("min_index", request.getMinIndex());
@@ -223,11 +221,6 @@ final class ReadHandlers {
       scope.awaitCertificate(minHeight, minIndex);
       int pageBytes = scope.awaitTurn();
       OrderCertificate order = scope.awaitCertificate(minHeight, minIndex);
-      if (!isAuthorized.getAsBoolean()) {
-        throw Status.UNAUTHENTICATED
-            .withDescription("the call's client key has been revoked")
-            .asException();
-      }
       Checkpoint checkpoint = order.checkpoint();
       long firstIndex = nextIndex;
       EncodedRange range =

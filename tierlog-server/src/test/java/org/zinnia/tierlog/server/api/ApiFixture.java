@@ -15,6 +15,7 @@ import io.grpc.stub.MetadataUtils;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -151,6 +152,10 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         .isInstanceOfSatisfying(
             StatusRuntimeException.class, e -> assertThat(e.getStatus().getCode()).isEqualTo(code))
         .hasMessageContaining(cause);
+  }
+
+  SocketAddress getAddress() {
+    return server.getListenSockets().getFirst();
   }
 
   LogGrpc.LogBlockingStub createBlockingStub(int member) {

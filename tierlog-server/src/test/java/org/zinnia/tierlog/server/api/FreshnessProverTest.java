@@ -137,6 +137,21 @@ class FreshnessProverTest {
         .isGreaterThan(TimeUnit.MILLISECONDS.toNanos((roundCount - 1) * intervalMs));
   }
 
+  /** Bug 1043: a caller without a token had the id of the replica's own check, which is exempt. */
+  @Test
+  void anonymousRoundsAreAnIntervalApartToo() throws Exception {
+    int roundCount = 11;
+    long startNs = System.nanoTime();
+    for (int i = 0; i < roundCount; i++) {
+      Future<ProveFreshnessResponse> call = startCall(MemberQuota.ANONYMOUS, NONCE);
+      commitBlock(createBlock(null, api.requestedNonces.take()));
+      call.get();
+    }
+
+    assertThat(System.nanoTime() - startNs)
+        .isGreaterThan((roundCount - 1) * FreshnessProver.getRoundIntervalNs(keys.getEpoch()));
+  }
+
   @Test
   void aNonceOfAnotherSizeIsRefused() {
     ApiFixture.assertFailsWith(
@@ -147,11 +162,15 @@ class FreshnessProverTest {
                 .proveFreshness(ProveFreshnessRequest.getDefaultInstance()));
   }
 
-  /** Returns once the call waits. */
   private Future<ProveFreshnessResponse> startCall(Nonce nonce) {
+    return startCall(ApiFixture.CLIENT, nonce);
+  }
+
+  /** Returns once the call waits. */
+  private Future<ProveFreshnessResponse> startCall(int member, Nonce nonce) {
     long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     FutureTask<ProveFreshnessResponse> call =
-        new FutureTask<>(() -> prover.proveFreshness(ApiFixture.CLIENT, nonce, deadlineNs));
+        new FutureTask<>(() -> prover.proveFreshness(member, nonce, deadlineNs));
     lastCaller = Thread.ofPlatform().daemon().start(call);
     while (lastCaller.getState() != Thread.State.TIMED_WAITING && !call.isDone()) {
       LockSupport.parkNanos(100_000);
