@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has committed no block for a minute"
 
+      - alert: TierlogInstructionsUnsaved
+        # The range bridges the expiry of a stream, which its client then sends again.
+        expr: max_over_time(tierlog_unsaved_seconds[2m]) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has admitted instructions that the log does not take"
+
       - alert: TierlogLaneStalled
         expr: max by (job, lane) (tierlog_lane_stalled) == 1
         for: 30s

@@ -56,6 +56,7 @@ tests:
       - {series: tierlog_last_commit_timestamp_seconds, values: 0x60}
       - {series: tierlog_committed_height, values: 600x60}
       - {series: tierlog_executed_height, values: 500x60}
+      - {series: tierlog_unsaved_seconds, values: 60x60}
       - {series: 'tierlog_lane_stalled{lane="0"}', values: 1x60}
       - {series: 'tierlog_lane_suspended{lane="0"}', values: 1x60}
       - {series: tierlog_top_layer_round, values: 0+1x60}
@@ -74,6 +75,7 @@ tests:
           - {labels: '{alertname="TierlogArchiveUnreadable"}', value: 1}
           - {labels: '{alertname="TierlogExecutionStopped"}', value: 1}
           - {labels: '{alertname="TierlogNoCommits"}', value: 1}
+          - {labels: '{alertname="TierlogInstructionsUnsaved"}', value: 1}
           - {labels: '{alertname="TierlogLaneStalled"}', value: 1}
           - {labels: '{alertname="TierlogLaneSuspended"}', value: 1}
           - {labels: '{alertname="TierlogFrequentViewChanges"}', value: 1}

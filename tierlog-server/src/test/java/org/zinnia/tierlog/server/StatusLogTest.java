@@ -52,7 +52,7 @@ class StatusLogTest {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(0, 1, 0),
+        new LoadState(0, 1, 0, 0, false),
         Checkpoint.GENESIS,
         0,
         0,

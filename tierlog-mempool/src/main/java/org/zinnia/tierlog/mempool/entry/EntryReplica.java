@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.mempool.entry;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -31,6 +33,9 @@ public final class EntryReplica {
   /** A stream that makes no progress for this many target delays is dropped. Its client resends. */
   private static final int EXPIRY_TARGET_DELAYS = 120;
 
+  /** A member that has nothing ordered for this many target delays is reported as stalled. */
+  private static final int STALL_TARGET_DELAYS = 32;
+
   private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
@@ -39,6 +44,10 @@ public final class EntryReplica {
   private final LogProgress progress;
   private final Deadline nextCheck;
   private final PendingStreams streams = new PendingStreams();
+
+  /** When the log last took a pending bundle of each member. */
+  private final Map<Integer, Long> orderedMsByMember = new HashMap<>();
+
   private Timing timing;
   private LoadMeter load;
   private int memberCount;
@@ -46,6 +55,7 @@ public final class EntryReplica {
   private StreamRouter router;
   private List<LaneCursor> cursors;
   private long hedgeCount;
+  private long unsavedMs;
 
   public EntryReplica(
       StepClock clock,
@@ -104,7 +114,11 @@ public final class EntryReplica {
     long throttledCount =
         streams.getMembers().stream().filter(member -> getAllowance(member) <= 0).count();
     return new LoadState(
-        sender.computeTotalCredit(outbox.getSelf()), (int) throttledCount, hedgeCount);
+        sender.computeTotalCredit(outbox.getSelf()),
+        (int) throttledCount,
+        hedgeCount,
+        unsavedMs,
+        unsavedMs > (long) STALL_TARGET_DELAYS * timing.targetDelayMs());
   }
 
   /** Returns the {@link Cost} that {@code member} may submit now. If positive, any bundle fits. */
@@ -172,6 +186,7 @@ public final class EntryReplica {
       StreamId id = stored.run().bundle().stream();
       PendingStream stream = streams.findStream(id);
       if (stream != null && orderedStreams.add(id)) {
+        orderedMsByMember.put(id.member(), clock.getNowMs());
         long previousCost = stream.getCost();
         router.onOrdered(stream, block.batches().get(stored.batchIndex()).lane());
         quotas.addCost(id.member(), stream.getCost() - previousCost);
@@ -193,7 +208,27 @@ public final class EntryReplica {
           stream -> progress.limitToRunningMs(stream.getUnorderedMs(clock.getNowMs())) > expiryMs);
       hedgeCount += router.checkStreams(streams.listStreams());
       sendAllBundles();
+      unsavedMs = measureUnsavedMs();
+    } else if (streams.isEmpty()) {
+      unsavedMs = 0;
     }
+  }
+
+  /**
+   * Any progress of a member counts, since its flood may delay its other streams. A snapshot may
+   * have passed a stream that is still held.
+   */
+  private long measureUnsavedMs() {
+    long nowMs = clock.getNowMs();
+    long earliestMs = nowMs;
+    for (PendingStream stream : streams.listStreams()) {
+      if (!counters.isOrdered(stream.getFirstHeader())) {
+        long orderedMs = orderedMsByMember.getOrDefault(stream.getId().member(), Long.MIN_VALUE);
+        earliestMs =
+            Math.min(earliestMs, Math.max(orderedMs, stream.findWaitingSinceMs().orElse(nowMs)));
+      }
+    }
+    return nowMs - earliestMs;
   }
 
   private void followLane(LaneCursor cursor) {

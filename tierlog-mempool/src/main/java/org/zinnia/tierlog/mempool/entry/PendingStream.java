@@ -148,6 +148,13 @@ final class PendingStream {
     return nowMs - assignedMs;
   }
 
+  /** Returns when the bundle that continues the stream was accepted, unless that one is missing. */
+  OptionalLong findWaitingSinceMs() {
+    return contiguousSequence > orderedSequence
+        ? OptionalLong.of(bundles.firstEntry().getValue().acceptedMs())
+        : OptionalLong.empty();
+  }
+
   /** Returns for how long nothing of the stream has been ordered. */
   long getUnorderedMs(long nowMs) {
     return nowMs - lastOrderedMs;

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.mempool.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,36 @@ class EntryReplicaTest {
             .count();
 
     assertThat(acceptedCount * LARGE_BYTES).isBetween(88L << 20, 97L << 20);
+  }
+
+  /** Bug 1041: every health check passed while the log took nothing. */
+  @Test
+  void anAdmittedBundleThatStaysUnorderedIsReportedAsAStall() {
+    assertThat(isAccepted(1, 0, 0, 100)).isTrue();
+
+    assertThat(pollAt(5000).isStalled()).isFalse();
+    assertThat(pollAt(60_000))
+        .returns(60_000L, LoadState::unsavedMs)
+        .returns(true, LoadState::isStalled);
+
+    fixture.counters.advance(Map.of(new StreamId(1, 0), 1L));
+    assertThat(pollAt(61_000).unsavedMs()).isZero();
+  }
+
+  @Test
+  void neitherAnIdleLogNorAGapInAStreamIsAStall() {
+    assertThat(pollAt(60_000).unsavedMs()).isZero();
+    assertThat(isAccepted(1, 0, 1, 100)).isTrue();
+    assertThat(pollAt(120_000).unsavedMs()).isZero();
+
+    assertThat(isAccepted(1, 0, 0, 100)).isTrue();
+    assertThat(pollAt(121_000).unsavedMs()).isEqualTo(1000);
+  }
+
+  private LoadState pollAt(long nowMs) {
+    fixture.clock.setTime(nowMs, 0);
+    entry.poll();
+    return entry.getLoadState();
   }
 
   @Test

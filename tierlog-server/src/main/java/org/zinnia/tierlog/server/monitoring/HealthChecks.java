@@ -55,7 +55,8 @@ public final class HealthChecks {
     return replica
         .findApplicationFault()
         .or(() -> checkHistory(status).or(replica::findArchiveFailure).filter(_ -> needsHistory))
-        .or(() -> checkDiskLatency(status));
+        .or(() -> checkDiskLatency(status))
+        .or(() -> checkUnsavedInstructions(status));
   }
 
   /**
@@ -85,6 +86,15 @@ public final class HealthChecks {
   private static Optional<String> checkDiskLatency(ReplicaStatus status) {
     return status.isDiskSlow()
         ? Optional.of("slow disk: a quorum that needed this replica would wait for its syncs")
+        : Optional.empty();
+  }
+
+  /** Tier 2 goes on committing empty blocks while no lane serves a member. */
+  private static Optional<String> checkUnsavedInstructions(ReplicaStatus status) {
+    return status.isActive() && status.load().isStalled()
+        ? Optional.of(
+            "instructions that this replica has admitted are unsaved after %d ms"
+                .formatted(status.load().unsavedMs()))
         : Optional.empty();
   }
 

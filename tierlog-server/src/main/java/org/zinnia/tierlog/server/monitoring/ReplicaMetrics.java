@@ -208,6 +208,10 @@ final class ReplicaMetrics {
         "hedged_streams_total",
         "Streams whose late bundles this replica has sent again.",
         status -> status.load().hedgeCount());
+    addStatusMetric(
+        "unsaved_seconds",
+        "The longest time for which a member has had admitted instructions here, and none ordered.",
+        status -> status.isActive() ? status.load().unsavedMs() / 1000 : 0);
   }
 
   private void addPeerMetrics() {

@@ -271,7 +271,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(4096, 1, 0),
+        new LoadState(4096, 1, 0, 0, false),
         Checkpoint.GENESIS,
         0,
         0,

@@ -82,7 +82,10 @@ class MonitoringServerTest {
         }
         String metrics = fetchPage("/metrics");
         assertThat(metrics)
-            .contains("tierlog_ready 1.0", "tierlog_lane_stalled{lane=\"0\"} 0.0")
+            .contains(
+                "tierlog_ready 1.0",
+                "tierlog_unsaved_seconds 0.0",
+                "tierlog_lane_stalled{lane=\"0\"} 0.0")
             .containsPattern("tierlog_committed_height [1-9]");
         assertThat(findMetricNames(metrics))
             .isEqualTo(readMetricNames("docs/reference/monitoring.md"))
