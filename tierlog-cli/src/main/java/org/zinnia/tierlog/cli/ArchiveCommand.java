@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -16,6 +17,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.ArchiveImport;
 import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.server.config.ConfigValidator;
+import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
@@ -72,15 +74,19 @@ final class ArchiveCommand {
       ConfigValidator.validateKeys(config, genesis);
       Hash clusterId = genesis.computeClusterId();
       TieredDisk disk = config.openDisk();
-      Disk source = archive.openSegments(disk::isLinkedTo);
+      ArchiveOptions.Source archived = archive.openSource(disk::isLinkedTo);
+      Disk source = archived.segments();
       // Refuses a wrong source before the data directory is created.
       PrunedStart start = new LogCursor(source, clusterId).findPrunedStart();
       EpochChain epochs = fetchEpochs(genesis);
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
-        // The history may be far larger than the data directory's volume.
+        store.compareMark(new MarkFile(config, clusterId));
+        // The history may be far larger than the data directory's volume. But archiving to the
+        // source would rename its later segments, which differ from the new ones.
         Optional<Archiver> archiver =
             Optional.ofNullable(config.archive())
+                .filter(_ -> !disk.isLinkedTo(archived.logId()))
                 .map(own -> new Archiver(disk, own.localSegmentCount(), ARCHIVER_STEP_BYTES));
         ArchiveImport importer =
             new ArchiveImport(
@@ -100,11 +106,7 @@ final class ArchiveCommand {
                             new SettlementLedger(
                                 genesis, ApplicationDirectory.resolveBeside(config.genesisFile()))))
                 .map(List::of)
-                .orElseGet(
-                    () ->
-                        importer.importBlocks(
-                            height -> LogCursor.openAtHeight(source, clusterId, height),
-                            endHeight));
+                .orElseGet(() -> importBlocks(importer, store, source, clusterId));
         Result result =
             new Result(
                 importer.getImportedBlockCount(),
@@ -114,6 +116,26 @@ final class ArchiveCommand {
         output.printResult(result, () -> formatResult(result));
         return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
       }
+    }
+
+    private List<ArchiveImport.Failure> importBlocks(
+        ArchiveImport importer, SegmentStore store, Disk source, Hash clusterId) {
+      List<LogCursor> cursors = new ArrayList<>();
+      List<ArchiveImport.Failure> failures =
+          importer.importBlocks(
+              height -> {
+                cursors.add(LogCursor.openAtHeight(source, clusterId, height));
+                return cursors.getLast();
+              },
+              endHeight);
+      return failures.isEmpty()
+              && store.getCommittedHeight() < endHeight
+              && cursors.stream().anyMatch(LogCursor::isEndDamaged)
+          ? List.of(
+              new ArchiveImport.Failure(
+                  store.getCommittedHeight() + 1,
+                  "the end of the archive is damaged or has disappeared, and may have held later blocks"))
+          : failures;
     }
 
     /** A discarded log has valid certificates, so only the cluster's boundaries expose it. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -44,12 +45,19 @@ final class ArchiveOptions {
   }
 
   /**
+   * One archived log.
+   *
+   * @param logId is the name of the directory if that was given directly
+   */
+  record Source(Disk segments, String logId) {}
+
+  /**
    * Opens the segments of one archived log, without a data directory.
    *
    * @param isDestination matches the id of a log that the command writes, which is the default only
    *     if there is no other
    */
-  Disk openSegments(Predicate<String> isDestination) {
+  Source openSource(Predicate<String> isDestination) {
     ArchiveLocation location = findLocation();
     if (location == null) {
       throw new IllegalArgumentException("expected either --archive or --archive-s3");
@@ -57,9 +65,19 @@ final class ArchiveOptions {
     List<String> ids = location.listLogIds();
     List<String> sourceIds = ids.stream().filter(isDestination.negate()).toList();
     String sourceId = logId == null && sourceIds.size() == 1 ? sourceIds.getFirst() : logId;
-    return new ReadOnlyDisk(
-        directory != null && ids.isEmpty()
-            ? new FileDisk(directory)
-            : location.openArchive(location.selectLogId(sourceId)));
+    if (directory != null && ids.isEmpty()) {
+      return new Source(new ReadOnlyDisk(new FileDisk(directory)), readRealName(directory));
+    }
+    String selectedId = location.selectLogId(sourceId);
+    return new Source(new ReadOnlyDisk(location.openArchive(selectedId)), selectedId);
+  }
+
+  private static String readRealName(Path path) {
+    try {
+      return String.valueOf(path.toRealPath().getFileName());
+    } catch (IOException _) {
+      // The first read of the directory reports the cause.
+      return path.toString();
+    }
   }
 }

@@ -162,7 +162,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private Disk openDisk() {
     return dataDirectory == null
-        ? archive.openSegments(_ -> false)
+        ? archive.openSource(_ -> false).segments()
         : TieredDisk.open(new FileDisk(dataDirectory), archive.findLocation());
   }
 

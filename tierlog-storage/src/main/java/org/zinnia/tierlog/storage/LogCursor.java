@@ -65,6 +65,8 @@ public final class LogCursor implements BlockSource, CommitReader {
   /** Whether every record has been read once. */
   private boolean hasWrapped;
 
+  private boolean isEndDamaged;
+
   /**
    * Opens the log as far as it is synced now.
    *
@@ -242,6 +244,11 @@ public final class LogCursor implements BlockSource, CommitReader {
     return reader.readUncheckedFields(start);
   }
 
+  /** Returns whether the cursor has met unreadable bytes that no intact record follows. */
+  public boolean isEndDamaged() {
+    return isEndDamaged;
+  }
+
   /** Returns the damage met so far, except what the replica has already found and repaired. */
   public List<DamagedRange> getNewDamage() {
     return List.copyOf(newDamage);
@@ -348,6 +355,7 @@ public final class LogCursor implements BlockSource, CommitReader {
   private void skipHole() {
     long start = position;
     position = bounds.findIntactRecord(start).orElse(endPosition);
+    isEndDamaged |= position >= endPosition;
     if (!hasWrapped) {
       holes.addHole(start, position, List.of());
       recordDamage(start);

@@ -32,6 +32,7 @@ import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -89,6 +90,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final SegmentWriter writer;
   private final Checkpointer checkpointer;
   private final StartProofFile startProofs;
+  private final TipCertificateFile tipCertificate;
   private final SafetyFiles safetyFiles;
 
   /** The end of the log that the opening found, without the records of the safety files. */
@@ -115,6 +117,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     findings.addAll(new LogRepair(disk, scan).repairLog(options.indexBufferBytes()));
     state = scan.getState();
     startProofs = new StartProofFile(disk);
+    tipCertificate = new TipCertificateFile(disk);
     events = new EventFiles(disk);
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
@@ -240,6 +243,18 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
             storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ false));
   }
 
+  /**
+   * Like {@link #attachMark} for a command that opens the store of a stopped replica, and leaves
+   * the mark alone. Opening may lengthen the log, after which the mark would no longer expose it.
+   */
+  public void compareMark(MarkStorage storage) {
+    if (!needsMigration()) {
+      applyMismatch(
+          new HighWaterMark(
+              storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ false));
+    }
+  }
+
   /** Returns the number of changes of the safety state, which the high-water mark follows. */
   public long getSafetyVersion() {
     return state.getSafetyState().version();
@@ -282,16 +297,20 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     return true;
   }
 
-  private void followMark(HighWaterMark attached) {
-    mark = attached;
-    SafetyState safety = state.getSafetyState();
-    Optional<String> mismatch = mark.getMismatch();
+  private void applyMismatch(HighWaterMark compared) {
+    Optional<String> mismatch = compared.getMismatch();
     if (mismatch.isPresent() && !recoveredState.marker().equals(RecoveryMarker.BOTH)) {
       findings.add(mismatch.get() + "; the replica catches up from its peers before it votes");
       appendRecoveryMarker(RecoveryMarker.BOTH);
       recoveredState = state.readRecoveredState(log);
     }
     sync();
+  }
+
+  private void followMark(HighWaterMark attached) {
+    mark = attached;
+    SafetyState safety = state.getSafetyState();
+    applyMismatch(mark);
 
     if (safety.markId() != mark.getId()) {
       appendRecord(new SafetyEntry(state.getSafetyState().withMarkId(mark.getId())));
@@ -489,6 +508,16 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   }
 
   @Override
+  public @Nullable QuorumCertificate readTipCertificate() {
+    return tipCertificate.readCertificate();
+  }
+
+  @Override
+  public void replaceTipCertificate(QuorumCertificate certificate) {
+    tipCertificate.replaceCertificate(certificate);
+  }
+
+  @Override
   public long getDirectoryId() {
     return state.getSafetyState().markId();
   }
@@ -519,6 +548,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
       }
       long syncedPosition = writer.sync();
       startProofs.syncFile();
+      tipCertificate.writeFile();
       if (mark != null) {
         mark.onLogSynced(writer.getWrittenVersion(), syncedPosition, state.getSafetyState());
       }

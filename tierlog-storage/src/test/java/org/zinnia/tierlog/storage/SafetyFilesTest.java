@@ -96,8 +96,9 @@ class SafetyFilesTest {
   }
 
   /** Bug 623: the blocks that the opening restores made up for the length of the missing batch. */
-  @Test
-  void distrustsABackupWhoseCopiedBlocksAreLongerThanItsMissingBatch() {
+  @ParameterizedTest(name = "isOpenedByCommand={0}")
+  @ValueSource(booleans = {false, true})
+  void distrustsABackupWhoseCopiedBlocksAreLongerThanItsMissingBatch(boolean isOpenedByCommand) {
     model.appendBatch(store);
     model.appendEngineState(store);
     long votedPosition = store.getAppendedPosition();
@@ -111,6 +112,12 @@ class SafetyFilesTest {
     // A sync of the log that began before the blocks were appended now ends, and releases the vote.
     mark.writeMark(
         new MarkStorage.Mark(store.getDirectoryId(), store.getSafetyVersion(), votedPosition));
+    if (isOpenedByCommand) {
+      // Bug 1009: an import restored those blocks, and compared no mark.
+      try (SegmentStore opened = openStore(backup, StoreOptions.DEFAULT)) {
+        opened.compareMark(mark);
+      }
+    }
 
     assertThat(openWithMark(backup).getRecoveredState().marker()).isEqualTo(RecoveryMarker.BOTH);
   }

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -56,6 +58,14 @@ public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
 
   /** Stores a copy of the peers' proofs during the next sync. */
   void replaceStartProofs(Map<Integer, StartProof> proofsByMember);
+
+  /** Returns the last stored certificate of a follower's last block, or null. */
+  default @Nullable QuorumCertificate readTipCertificate() {
+    return null;
+  }
+
+  /** Writes {@code certificate} during the next sync. A power cut may lose it. */
+  default void replaceTipCertificate(QuorumCertificate certificate) {}
 
   /** Returns a position that {@link #sync} reaches once everything appended so far is durable. */
   long getAppendedPosition();

@@ -83,6 +83,7 @@ public final class DataDirectory {
         return store.markRestored();
       }
       if (!store.needsMigration()) {
+        store.compareMark(new MarkFile(config, clusterId));
         return false;
       }
       Optional<String> mismatch = store.migrateMark(new MarkFile(config, clusterId));

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -78,6 +79,16 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public void replaceStartProofs(Map<Integer, StartProof> proofsByMember) {
     store.replaceStartProofs(proofsByMember);
+  }
+
+  @Override
+  public @Nullable QuorumCertificate readTipCertificate() {
+    return store.readTipCertificate();
+  }
+
+  @Override
+  public void replaceTipCertificate(QuorumCertificate certificate) {
+    store.replaceTipCertificate(certificate);
   }
 
   @Override
