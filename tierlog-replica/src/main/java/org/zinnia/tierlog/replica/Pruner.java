@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
  * Decides when a replica stores a base snapshot, and when it deletes the history below one. A
@@ -72,6 +73,9 @@ public final class Pruner {
     long retentionMs = retentionS * 1000;
     long intervalMs = retentionMs / BASES_PER_RETENTION;
     CertifiedState state = states.getCertifiedState();
+    if (state != null) {
+      renewDiscardedExpiry(state.certificate());
+    }
     if (runTimeMs - savedRunTimeMs < Math.min(intervalMs / 2, MAX_MAINTENANCE_INTERVAL_MS)) {
       return;
     }
@@ -92,6 +96,22 @@ public final class Pruner {
     } catch (HistoryUnavailableException _) {
       // The archive is down, or a block is being restored. A later step tries again.
     }
+  }
+
+  /** A recovery plan may give up the block that has proven the horizon. Nobody accepts that. */
+  private void renewDiscardedExpiry(OrderCertificate latest) {
+    Horizon horizon = store.findHorizon();
+    if (horizon == null || epochs.isOfSameLog(horizon.expiry())) {
+      return;
+    }
+    Horizon renewed = new Horizon(horizon.base(), latest);
+    try {
+      renewed.verify(epochs);
+    } catch (InvalidProofException _) {
+      // The log has yet to resume, or to outlive the base again.
+      return;
+    }
+    store.replaceExpiry(renewed, epochs.getBoundaries(latest.checkpoint().epoch()));
   }
 
   private boolean hasRetention(long epoch, Long retentionS) {

@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * Copies sealed segments to the archive, oldest first, reads each copy back, and deletes the oldest
@@ -31,6 +32,8 @@ public final class Archiver {
 
   /** The files of the current horizon whose copies this process has verified. */
   private final Set<String> verifiedHorizonFiles = new HashSet<>();
+
+  private @Nullable OrderCertificate verifiedExpiry;
 
   /** How many segments, counted from the log's first, need no copy or have one. */
   private volatile int copiedSegmentCount;
@@ -137,7 +140,7 @@ public final class Archiver {
     // This is read first, so that it releases nothing above the horizon.
     Predicate<String> isPruned = disk.getReleasedFiles().peek();
     StoredHorizon horizon = disk.getHorizon();
-    if (horizon != null && startHorizonTransfer(horizon.getHeight())) {
+    if (horizon != null && startHorizonTransfer(horizon)) {
       return true;
     }
     if (isPruned != null) {
@@ -211,7 +214,12 @@ public final class Archiver {
    * With these files, an archive can be audited and imported without its data directory. Returns
    * false if it has them.
    */
-  private boolean startHorizonTransfer(long height) {
+  private boolean startHorizonTransfer(StoredHorizon horizon) {
+    long height = horizon.getHeight();
+    if (!horizon.expiry().equals(verifiedExpiry)) {
+      verifiedExpiry = horizon.expiry();
+      verifiedHorizonFiles.removeAll(StoredHorizon.listNames(height));
+    }
     List<String> names = new ArrayList<>(StoredHorizon.listNames(height));
     names.addFirst(BaseFile.formatName(height));
     verifiedHorizonFiles.retainAll(names);

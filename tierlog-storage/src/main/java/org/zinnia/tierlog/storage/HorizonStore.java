@@ -177,6 +177,16 @@ final class HorizonStore implements RetentionStore {
   }
 
   @Override
+  public synchronized void replaceExpiry(Horizon horizon, List<OrderCertificate> boundaries) {
+    StoredHorizon current = index.getHorizon();
+    if (current != null && current.getHeight() == horizon.getHeight()) {
+      StoredHorizon next = current.withExpiry(horizon.expiry(), boundaries);
+      next.writeDurably(disk);
+      index.replaceHorizon(next);
+    }
+  }
+
+  @Override
   public ChunkSink openBaseDownload() {
     return downloadFile.openDraft();
   }

@@ -87,6 +87,11 @@ final class LogIndex implements Encodable {
     return StoredHorizon.getFirstPosition(horizon);
   }
 
+  /** Takes a horizon that differs from the current one only in its proof. */
+  void replaceHorizon(StoredHorizon next) {
+    horizon = next;
+  }
+
   /** Makes the log start at {@code next}, whether or not the indexes have reached it. */
   void applyHorizon(StoredHorizon next) {
     horizon = next;

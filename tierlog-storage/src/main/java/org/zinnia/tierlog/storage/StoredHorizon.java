@@ -14,8 +14,8 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
  * Where a pruned store starts. It replaces the empty state as the start of every replay, so it is
- * durable before any file is deleted. Each horizon has two files with the same content, which never
- * change.
+ * durable before any file is deleted. Each horizon has two files with the same content, which
+ * change only if a recovery plan has discarded the expiry.
  *
  * @param boundaries those that lead from the genesis to the epoch of {@code expiry}
  * @param origin that of the span which continues from the horizon
@@ -82,6 +82,11 @@ record StoredHorizon(
 
   SpanBase createSpanBase() {
     return base.createSpanBase();
+  }
+
+  StoredHorizon withExpiry(OrderCertificate nextExpiry, List<OrderCertificate> nextBoundaries) {
+    return new StoredHorizon(
+        base, nextExpiry, nextBoundaries, origin, firstStreamEntry, droppedHeights);
   }
 
   StoredHorizon withDroppedHeights(List<Long> heights) {

@@ -52,6 +52,13 @@ public interface RetentionStore {
   boolean tryInstallHorizon(
       Horizon horizon, List<OrderCertificate> boundaries, CertifiedSnapshot snapshot);
 
+  /**
+   * Durably replaces the expiry of the horizon, if that is still at the height of {@code horizon}.
+   *
+   * @param boundaries as for {@link #tryAdvanceHorizon}
+   */
+  void replaceExpiry(Horizon horizon, List<OrderCertificate> boundaries);
+
   /** Starts the download of the state for {@link #tryInstallHorizon}, and ends any earlier one. */
   ChunkSink openBaseDownload();
 

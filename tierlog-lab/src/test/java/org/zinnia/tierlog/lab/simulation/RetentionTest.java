@@ -17,6 +17,7 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -69,6 +70,52 @@ class RetentionTest {
 
       assertThat(ageMs).isBetween(RETENTION_S * 1000, RETENTION_S * 1250);
     }
+  }
+
+  /** Bug 1057: the import has the horizon, and ends below the block that has proven it. */
+  @Test
+  void aHorizonGetsANewProofIfAPlanHasDiscardedItsExpiry() {
+    ClusterSpec spec = createSpec().withEpochDurationMs(3_600_000);
+    // The period outlasts the plan, so the horizon does not move meanwhile.
+    Cluster lost =
+        Fixtures.startCluster(
+            spec.withParameters(spec.parameters().withRetentionS(60L)), _ -> List.of(), 0);
+    List<Machine> machines = lost.getMachines();
+    assertThat(
+            lost.getScheduler()
+                .runUntil(() -> machines.getLast().getLog().getHorizonHeight() > 0, 120_000))
+        .isTrue();
+    List<MemoryDisk> disks = new ArrayList<>();
+    machines.getLast().damageDisk(disks::add);
+    machines.forEach(Machine::wipeDisk);
+    machines.getFirst().damageDisk(disks::add);
+    Hash clusterId = lost.getEpoch(0).getClusterId();
+    PrunedStart start = new LogCursor(disks.getFirst(), clusterId).findPrunedStart();
+    try (SegmentStore store = SegmentStore.open(disks.getLast(), clusterId, 0, StoreOptions.TINY)) {
+      ArchiveImport importer =
+          new ArchiveImport(0, store, new EpochChain(lost.getEpoch(0)), _ -> {});
+      assertThat(importer.importHorizon(start, new SettlementLedger(lost.getEpoch(0).getGenesis())))
+          .isEmpty();
+      assertThat(
+              importer.importBlocks(
+                  height -> LogCursor.openAtHeight(disks.getFirst(), clusterId, height),
+                  start.horizon().expiry().checkpoint().height() - 20))
+          .isEmpty();
+    }
+    lost.getScheduler().runFor(2000);
+    machines.forEach(Machine::startProcess);
+    lost.getScheduler().runFor(5000);
+
+    SimulatedOperators operators = new SimulatedOperators(lost);
+    operators.submitPlan(operators.signPlan(machines));
+    assertThat(
+            lost.getScheduler().runUntil(() -> machines.getFirst().getStatus().isActive(), 90_000))
+        .isTrue();
+    lost.getScheduler().runFor(1500);
+
+    Horizon horizon = RepairCluster.getStore(machines.getFirst()).getRetention().findHorizon();
+    assertThat(horizon.getHeight()).isEqualTo(start.horizon().getHeight());
+    assertThat(horizon.expiry().certificate().getView().getTerm()).isPositive();
   }
 
   /** A lying leader can move the log's time by this much too. */
