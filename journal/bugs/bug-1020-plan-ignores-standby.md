@@ -12,8 +12,12 @@
 
 **Designs that were dropped before any code.** A refusal that names `archive import` is safe, but leaves the copy to the operator, and loses the last blocks. Letting a voter run the `FeedFollower` needs a change of mode, which a lying observer could hold it in. Letting every stalled replica fetch boundaries from observers would spread those of a discarded log.
 
-**Not fixed.** A restarted follower has lost the last certificate, so its last blocks need `--give-up-height`. Voters take no snapshot from a follower, so a pruned or incomplete one needs `archive import`. Neither loses anything without consent.
+**A failed attempt.** The first version kept that certificate only in memory. The script's `MODE=import` restarts the standby, and `propose` then asked for `--give-up-height`. The follower now writes it to a file, without a sync.
+
+**Script.** Every plan command gets `--give-up-from-index` with the index after the payment's. It held.
+
+**Not fixed.** A power cut can lose the last certificate, and the follower's last blocks then need `--give-up-height`. Voters take no snapshot from a follower, so a pruned or incomplete one needs `archive import`. Neither loses anything without consent.
 
 **Test.** `PlanSourceTest`.
 
-**Cost.** One more certificate in each `FollowResponse`. The commands wait for each unreachable follower, at most 20 s in all for the reports. Not measured.
+**Cost.** One more certificate in each `FollowResponse`, and one small write with each sync of a follower. The commands wait for each unreachable follower, at most 20 s in all for the reports. Not measured.

@@ -26,7 +26,6 @@ import org.zinnia.tierlog.replica.sync.Backfill;
 import org.zinnia.tierlog.replica.sync.FeedFollower;
 import org.zinnia.tierlog.replica.sync.FeedServer;
 import org.zinnia.tierlog.replica.sync.HistoryServer;
-import org.zinnia.tierlog.replica.sync.IntactPrefixReader;
 import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.replica.sync.SnapshotFetcher;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
@@ -64,7 +63,7 @@ final class HistorySync {
     this.store = store;
     this.history =
         new HistoryServer(
-            outbox.getSelf(),
+            outbox::getLatestSelf,
             clock,
             epochs,
             store,
@@ -97,6 +96,7 @@ final class HistorySync {
             options);
     this.options = options;
     this.identity = new NodeIdentity(services.keys(), epochs);
+    outbox.setLatestSelf(identity::getLatestId);
     this.feed = new FeedServer(clock, epochs, store, listener, network, identity, tips, options);
 
     this.follower =
@@ -110,6 +110,10 @@ final class HistorySync {
             tips,
             options);
     this.nextEpochProbe = new Deadline(clock);
+    QuorumCertificate tip = store.readTipCertificate();
+    if (tip != null) {
+      tips.addCertificate(tip.getProposal(), tip);
+    }
   }
 
   HistoryServer getServer() {
@@ -141,6 +145,10 @@ final class HistorySync {
       }
     }
     tips.onCommitted(block.getHeight());
+    QuorumCertificate tip = tips.findCertificate(block.proposal().getRef());
+    if (tip != null && !identity.isVoter()) {
+      store.replaceTipCertificate(tip);
+    }
     history.onCommitted(block);
     feed.onCommitted(block);
   }
@@ -251,8 +259,7 @@ final class HistorySync {
     switch (message) {
       case PeerMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
-      case PeerMessage.BlockRequest request
-          when !runtime.isValidator() && IntactPrefixReader.isPrefixComplete(store) ->
+      case PeerMessage.BlockRequest request when !runtime.isValidator() ->
           history.servePrefixBlocks(sender, request);
       case PeerMessage.BlockRequest request
           when request.blockHeight() < store.getCommittedHeight() ->

@@ -29,7 +29,7 @@ final class PlanSources {
 
   /** Forgets the sources once their plan's term has begun, or another plan has replaced it. */
   void followPlan() {
-    RecoveryPlan pending = witness.findPendingPlan(outbox.getSelf());
+    RecoveryPlan pending = witness.findPendingPlan(outbox.getLatestSelf());
     if (plan != null && (pending == null || pending.term() != plan.term())) {
       sources.clear();
       outbox.setPlanSources(List.of());

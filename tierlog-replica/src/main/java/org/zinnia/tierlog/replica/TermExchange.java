@@ -111,7 +111,7 @@ final class TermExchange {
       budget.chargeCost(
           boundaries.getLast().toBytes().getLength(), PEER_BYTES_PER_SECOND, clock.getNowMs());
     }
-    RecoveryPlan plan = witness.findPendingPlan(outbox.getSelf());
+    RecoveryPlan plan = witness.findPendingPlan(outbox.getLatestSelf());
     if (!boundaries.isEmpty() || witness.canConfirmTerm()) {
       outbox.send(member, createNotice(boundaries));
     } else if (plan != null) {

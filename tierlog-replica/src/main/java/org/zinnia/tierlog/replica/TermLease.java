@@ -122,7 +122,7 @@ final class TermLease {
       hasSeenLaterEpoch = false;
       isUnderPlan =
           isUnderPlan
-              && witness.findPendingPlan(outbox.getSelf()) != null
+              && witness.findPendingPlan(outbox.getLatestSelf()) != null
               && !hasFreshBlock(topLayer);
     } else if (hasSeenLaterEpoch || knownHeight > ownHeight) {
       waitingSinceMs = Math.min(waitingSinceMs, clock.getNowMs());
@@ -164,13 +164,14 @@ final class TermLease {
    * Returns whether the processes of a pending plan complete a quorum, and otherwise asks the rest.
    */
   private boolean pollQuorum() {
-    List<Integer> missingMembers = listMissingMembers(witness.findPendingPlan(outbox.getSelf()));
+    List<Integer> missingMembers =
+        listMissingMembers(witness.findPendingPlan(outbox.getLatestSelf()));
     if (missingMembers.isEmpty()) {
       return true;
     }
     if (nextQuery.restartIfExpired(getQueryIntervalMs())) {
       outbox.multicast(
-          missingMembers.stream().filter(member -> member != outbox.getSelf()).toList(),
+          missingMembers.stream().filter(member -> member != outbox.getLatestSelf()).toList(),
           new PeerMessage.TermQuery(Limits.MAX_COUNTER));
     }
     return false;
@@ -189,7 +190,7 @@ final class TermLease {
   }
 
   private boolean hasConfirmed(int member, @Nullable RecoveryPlan plan) {
-    if (member == outbox.getSelf()) {
+    if (member == outbox.getLatestSelf()) {
       return plan != null || witness.canConfirmTerm();
     }
     return isRecent(announcementsByPeer.get(member), term -> term <= epochs.getLatestTerm())

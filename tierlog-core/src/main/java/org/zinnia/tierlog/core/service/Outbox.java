@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -21,6 +22,7 @@ public final class Outbox {
   private final Network network;
   private final StepClock clock;
   private final Deque<Envelope> loopback = new ArrayDeque<>();
+  private IntSupplier latestSelf = this::getSelf;
   private List<Integer> planSources = List.of();
 
   public Outbox(int self, Network network, StepClock clock) {
@@ -37,6 +39,18 @@ public final class Outbox {
   /** Returns the id of this process in its current epoch: a member's, or an observer's. */
   public int getSelf() {
     return self;
+  }
+
+  public void setLatestSelf(IntSupplier latestId) {
+    latestSelf = latestId;
+  }
+
+  /**
+   * Returns the id of this process in the latest known configuration, by which peers know it. It
+   * differs from {@link #getSelf} until the log has reached a site switch.
+   */
+  public int getLatestSelf() {
+    return latestSelf.getAsInt();
   }
 
   public void setPlanSources(List<Integer> followers) {
@@ -74,8 +88,13 @@ public final class Outbox {
   private void deliver(
       Collection<Integer> members, PeerMessage message, List<VerifiedBundle> bundles) {
     List<Integer> peers = new ArrayList<>(members);
-    if (peers.remove(Integer.valueOf(self))) {
-      loopback.add(new Envelope(self, message, bundles));
+    // These are addressed by the latest configuration.
+    int ownId =
+        message instanceof PeerMessage.Sync || message instanceof PeerMessage.DiskCheck
+            ? getLatestSelf()
+            : self;
+    if (peers.remove(Integer.valueOf(ownId))) {
+      loopback.add(new Envelope(ownId, message, bundles));
       clock.requestPoll();
     }
     if (!peers.isEmpty()) {

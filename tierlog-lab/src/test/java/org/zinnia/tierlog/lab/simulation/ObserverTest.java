@@ -24,6 +24,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -249,6 +250,29 @@ class ObserverTest {
 
     assertThat(cluster.getLatestEpoch().getTerm().number()).isPositive();
     assertThat(observers.waitUntilCurrent()).hasSize(3);
+  }
+
+  /** Bug 1052: its log starts in an epoch in which it had another id. */
+  @Test
+  void aBareQuorumResumesByAPlanThatNeedsAnEmptiedSecondarySite() {
+    startCluster();
+    promoteSite(SECONDARY);
+    cluster.getScheduler().runFor(3000);
+    List<Machine> quorum =
+        List.of(cluster.getSite(SECONDARY), cluster.getSite(1), cluster.getSite(2));
+    cluster.getMachines().stream()
+        .filter(machine -> !quorum.contains(machine))
+        .forEach(Machine::killProcess);
+    cluster.getSite(SECONDARY).wipeDisk();
+    cluster.getScheduler().runFor(2000);
+    cluster.getSite(SECONDARY).startProcess();
+    cluster.getScheduler().runFor(5000);
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+
+    operators.submitPlan(operators.signPlan(quorum));
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+
+    waitUntil(() -> cluster.getSite(SECONDARY).getStatus().isActive());
   }
 
   @Test

@@ -38,12 +38,17 @@ class PlanSourceTest {
   }
 
   @Test
-  void theLastBlocksOfARestartedFollowerAreGivenUpOnlyByTheirHeight() {
+  void aRestartedFollowerSuppliesItsLastBlockUnlessItHasLostThatCertificate() {
     loseVotersDisks(1000, /* areDisksEmpty= */ false);
+    long height = follower.getLog().getCommittedHeight();
     follower.killProcess();
     follower.startProcess();
     cluster.getScheduler().runFor(2000);
-    long height = follower.getLog().getCommittedHeight();
+    assertThat(operators.signPlan(listReporters()).statement().getHeight()).isEqualTo(height);
+
+    follower.damageDisk(disk -> disk.deleteFile("tip-certificate"));
+    follower.startProcess();
+    cluster.getScheduler().runFor(2000);
 
     assertThatThrownBy(() -> operators.signPlan(listReporters()))
         .hasMessageContaining("--give-up-height " + height);

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -18,6 +19,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -48,7 +50,7 @@ public final class HistoryServer {
    */
   private static final int LONG_ANSWER_LOG_BYTES_PER_SECOND = 8 << 20;
 
-  private final int self;
+  private final IntSupplier self;
   private final EpochChain epochs;
   private final ReplicaStore store;
   private final Network network;
@@ -63,7 +65,7 @@ public final class HistoryServer {
   private final StepClock clock;
 
   public HistoryServer(
-      int self,
+      IntSupplier self,
       StepClock clock,
       EpochChain epochs,
       ReplicaStore store,
@@ -78,7 +80,9 @@ public final class HistoryServer {
     this.store = store;
     this.network = network;
     this.reader = new HistoryReader(store, network, epochs);
-    this.prefixReader = new IntactPrefixReader(store, network, reader, epochs, tips);
+    this.prefixReader =
+        new IntactPrefixReader(
+            store, network, reader, epochs, tips, () -> getOfferedStateHeight(states));
     this.sweepReader = new SweepReader(store, network);
     this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
 
@@ -140,8 +144,8 @@ public final class HistoryServer {
     Epoch epoch = epochs.getLatestEpoch();
     return logRate.getBytesPerSecond() >= LONG_ANSWER_LOG_BYTES_PER_SECOND
         && epoch.getValidators().contains(peer)
-        && epoch.getValidators().contains(self)
-        && !epoch.getMember(peer).region().equals(epoch.getMember(self).region());
+        && epoch.getValidators().contains(self.getAsInt())
+        && !epoch.getMember(peer).region().equals(epoch.getMember(self.getAsInt()).region());
   }
 
   /** Sends committed blocks above the requester's, ending with one that has a certificate. */
@@ -173,13 +177,13 @@ public final class HistoryServer {
 
   /**
    * Lets a peer replay the blocks below damage that has cut off the end of the log. It offers none
-   * unless it has them all, since the peer would wait for the rest.
+   * that the peer cannot reach, since the peer would wait for the rest.
    */
   public void serveIntactPrefix(int peer, PeerMessage.Scoped message) {
     EngineId engine = message.engine();
     int lastEpoch = store.getBoundaries().size();
     if (engine.epoch() > Math.min(lastEpoch, epochs.getLatestEpoch().getNumber())
-        || !IntactPrefixReader.isPrefixComplete(store)) {
+        || !prefixReader.reachesLastEpoch()) {
       return;
     }
     switch (message) {
@@ -248,6 +252,14 @@ public final class HistoryServer {
     bulkReads.poll();
     observerReads.poll();
     snapshots.poll();
+  }
+
+  /** Voters fetch snapshots only from each other. */
+  private long getOfferedStateHeight(StateTransfer states) {
+    CertifiedState state = states.getCertifiedState();
+    return state != null && epochs.getLatestEpoch().getConfiguration().isVoter(self.getAsInt())
+        ? state.summary().block().height()
+        : 0;
   }
 
   private ReadQueue getQueue(int peer, long requesterHeight) {

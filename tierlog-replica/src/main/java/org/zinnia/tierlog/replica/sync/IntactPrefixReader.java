@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
@@ -8,9 +9,11 @@ import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
@@ -18,32 +21,46 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * below damage that has cut off its end. They may be the last copy. A recovery plan needs the block
  * of the highest certificate that any replica knows, so it sends no certificate of a block above
  * them.
+ *
+ * @param offeredStateHeight the height of the snapshot that voters can fetch from here, or 0
  */
 public record IntactPrefixReader(
     ReplicaStore store,
     Network network,
     HistoryReader reader,
     EpochChain epochs,
-    TipCertificates tips) {
+    TipCertificates tips,
+    LongSupplier offeredStateHeight) {
   private static final int MAX_SCANNED_BLOCKS = 32;
   private static final long SCAN_COST_BYTES = MAX_SCANNED_BLOCKS * HistoryReader.RECORD_COST_BYTES;
 
   /**
    * Returns the highest certificate whose block the prefix has, or null if it is not served. The
-   * prefix ends in {@code epoch}.
+   * log ends in {@code epoch}.
    */
   public @Nullable QuorumCertificate findPlanBase(Epoch epoch) {
-    if (!isPrefixComplete(store)) {
+    if (!reachesLastEpoch()) {
       return null;
     }
     QuorumCertificate commit = findLastCommit(epoch.getValidators().getEngine());
     return commit != null ? commit : epoch.getValidators().getGenesisCertificate();
   }
 
-  /** A peer that is offered a prefix with a gap would wait for the rest. */
-  public static boolean isPrefixComplete(ReplicaStore store) {
-    return store.getContiguousHeight(store.getHorizonHeight()) >= store.getCommittedHeight()
-        && store.getSalvage().listLostRanges().isEmpty();
+  /** A peer that is shown a boundary above the prefix would wait for the rest. */
+  boolean reachesLastEpoch() {
+    List<OrderCertificate> boundaries = store.getBoundaries();
+    return boundaries.isEmpty() || findEndHeight() >= boundaries.getLast().checkpoint().height();
+  }
+
+  /**
+   * Returns the last block that a peer can reach. It passes missing blocks only by a snapshot above
+   * them all.
+   */
+  private long findEndHeight() {
+    List<Span> missing = Backfill.listMissingRanges(store);
+    return missing.stream().allMatch(range -> range.endHeight() < offeredStateHeight.getAsLong())
+        ? store.getCommittedHeight()
+        : missing.getFirst().baseHeight();
   }
 
   /** Sends the prefix's last commit certificate, if it has one of {@code engine}. */
@@ -73,13 +90,13 @@ public record IntactPrefixReader(
   }
 
   private @Nullable QuorumCertificate findLastCommit(EngineId engine) {
-    long endHeight = store.getCommittedHeight();
+    long endHeight = findEndHeight();
     // The block that has lost a batch may still have its header, which certifies the one before.
     for (long height = endHeight + 1;
-        height > Math.max(0, endHeight - MAX_SCANNED_BLOCKS);
+        height > Math.max(store.getHorizonHeight(), endHeight - MAX_SCANNED_BLOCKS);
         height--) {
       CommittedBlock block =
-          height > endHeight ? store.getSalvage().findBlock(height) : store.readBlock(height);
+          height > endHeight ? store.getSalvage().findBlock(height) : findIntactBlock(height);
       if (block == null || !block.proposal().getEngine().equals(engine)) {
         continue;
       }
@@ -95,5 +112,12 @@ public record IntactPrefixReader(
       }
     }
     return null;
+  }
+
+  private @Nullable CommittedBlock findIntactBlock(long height) {
+    return Backfill.listMissingRanges(store).stream()
+            .anyMatch(range -> range.containsHeight(height))
+        ? null
+        : store.readBlock(height);
   }
 }

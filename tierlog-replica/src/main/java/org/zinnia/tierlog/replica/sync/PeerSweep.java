@@ -173,7 +173,7 @@ final class PeerSweep {
 
   private List<Integer> listPeers() {
     return epochs.getLatestEpoch().getConfiguration().listVoters().stream()
-        .filter(member -> member != outbox.getSelf())
+        .filter(member -> member != outbox.getLatestSelf())
         .toList();
   }
 

@@ -89,7 +89,7 @@ final class SourceRotation {
   /** Gives the first turns to the nodes that feed this replica while it is an observer. */
   SourceRotation preferFeedSources(SyncOptions options) {
     preferenceFinder =
-        configuration -> options.listPreferredSources(configuration, outbox.getSelf());
+        configuration -> options.listPreferredSources(configuration, outbox.getLatestSelf());
     return this;
   }
 
@@ -105,7 +105,7 @@ final class SourceRotation {
       peerConfiguration = configuration;
       peers.clear();
       peers.addAll(configuration.listVoters());
-      peers.remove(Integer.valueOf(outbox.getSelf()));
+      peers.remove(Integer.valueOf(outbox.getLatestSelf()));
 
       Collections.shuffle(peers, random);
       preferredPeers = preferenceFinder.apply(configuration);

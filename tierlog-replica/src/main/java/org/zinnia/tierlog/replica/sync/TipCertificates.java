@@ -28,7 +28,7 @@ public final class TipCertificates {
     certificatesByHeight.headMap(height - RETAINED_BLOCKS).clear();
   }
 
-  @Nullable QuorumCertificate findCertificate(ProposalRef block) {
+  public @Nullable QuorumCertificate findCertificate(ProposalRef block) {
     QuorumCertificate certificate = certificatesByHeight.get(block.height());
     return certificate != null && certificate.getProposal().equals(block) ? certificate : null;
   }

@@ -43,7 +43,7 @@ class HistoryServerTest {
                 });
     HistoryServer server =
         new HistoryServer(
-            0,
+            () -> 0,
             fixture.clock,
             fixture.epochs,
             fixture.store,

@@ -1,0 +1,75 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.storage.SegmentStore;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+/** Bug 1027: the only disk has damage near its end, and has lost an executed block too. */
+class DamagedSourceTest {
+  private final Cluster cluster =
+      Fixtures.startCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), _ -> List.of(), 0);
+  private final Machine survivor = cluster.getSite(0);
+  private final List<Machine> emptied = Fixtures.getMachines(cluster, 1, 2, 3);
+
+  @Test
+  void aPlanKeepsTheIntactBlocksOnBothSidesOfTheLostOne() {
+    cluster.getScheduler().runUntil(() -> survivor.getLog().getCommittedHeight() > 400, 120_000);
+    CommittedBlock lost = findBlockWithBatch(40);
+    List<CommittedBlock> intact =
+        List.of(findBlockWithBatch(10), findBlockWithBatch(80), findBlockWithBatch(350));
+    long tipPosition = findBlockWithBatch(394).batches().getFirst().position();
+    List<MemoryDisk> disks = new ArrayList<>();
+    emptied.forEach(Machine::wipeDisk);
+    survivor.damageDisk(disks::add);
+    survivor.damageDisk(disk -> flipLogByte(disk, tipPosition));
+    cluster.getScheduler().runFor(2000);
+    cluster.getMachines().forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(2000);
+    flipLogByte(disks.getFirst(), lost.batches().getFirst().position());
+    SegmentStore store = RepairCluster.getStore(survivor);
+    assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+    cluster.getScheduler().runFor(2000);
+    assertThat(store.getSalvage().listLostRanges()).hasSize(1);
+    assertThat(store.getSalvage().getTipLag()).isPositive();
+
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    operators.submitPlan(operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER));
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS - 1000);
+    survivor.killProcess();
+    cluster.getScheduler().runFor(30_000);
+
+    assertThat(emptied).allMatch(machine -> machine.getStatus().isActive());
+    for (CommittedBlock block : intact) {
+      assertThat(emptied)
+          .allMatch(
+              machine ->
+                  machine
+                      .getLog()
+                      .readBlock(block.getHeight())
+                      .proposal()
+                      .equals(block.proposal()));
+    }
+  }
+
+  private CommittedBlock findBlockWithBatch(long firstHeight) {
+    return LongStream.iterate(firstHeight, height -> height + 1)
+        .mapToObj(survivor.getLog()::readBlock)
+        .filter(block -> !block.batches().isEmpty())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void flipLogByte(MemoryDisk disk, long position) {
+    disk.flipByte(RepairCluster.getSegmentName(position), position & 0xffff_ffffL);
+  }
+}
