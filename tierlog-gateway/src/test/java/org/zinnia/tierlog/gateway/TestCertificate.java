@@ -9,7 +9,9 @@ import java.security.KeyPairGenerator;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Date;
+import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -19,9 +21,11 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509v1CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /** A certificate for 127.0.0.1, and its keys. */
@@ -49,6 +53,26 @@ record TestCertificate(X509Certificate certificate, KeyPair keys) {
   TestCertificate issueCaller(String subject, GeneralName... alternativeNames) throws Exception {
     return issueCertificate(
         subject, "EC", getTomorrow(), KeyPurposeId.id_kp_clientAuth, alternativeNames);
+  }
+
+  /** Returns a certificate of X.509 version 1, which has no extensions. */
+  TestCertificate issueVersion1Caller(String subject) throws Exception {
+    KeyPair subjectKeys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+    var builder =
+        new JcaX509v1CertificateBuilder(
+            certificate.getSubjectX500Principal(),
+            BigInteger.valueOf(System.nanoTime()).abs(),
+            Date.from(Instant.EPOCH),
+            Date.from(getTomorrow()),
+            new X500Principal(subject),
+            subjectKeys.getPublic());
+    return new TestCertificate(
+        new JcaX509CertificateConverter().getCertificate(builder.build(createSigner(keys))),
+        subjectKeys);
+  }
+
+  static void writeCertificates(Path file, TestCertificate... certificates) throws IOException {
+    writePem(file, Arrays.stream(certificates).map(TestCertificate::certificate).toArray());
   }
 
   TestCertificate issueServer(String keyAlgorithm, Instant expiry) throws Exception {
@@ -95,14 +119,18 @@ record TestCertificate(X509Certificate certificate, KeyPair keys) {
   private static X509Certificate signCertificate(
       JcaX509v3CertificateBuilder builder, KeyPair issuerKeys) throws Exception {
     return new JcaX509CertificateConverter()
-        .getCertificate(
-            builder.build(
-                new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate())));
+        .getCertificate(builder.build(createSigner(issuerKeys)));
   }
 
-  private static void writePem(Path file, Object object) throws IOException {
+  private static ContentSigner createSigner(KeyPair issuerKeys) throws Exception {
+    return new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKeys.getPrivate());
+  }
+
+  private static void writePem(Path file, Object... objects) throws IOException {
     try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(file))) {
-      writer.writeObject(object);
+      for (Object object : objects) {
+        writer.writeObject(object);
+      }
     }
   }
 }

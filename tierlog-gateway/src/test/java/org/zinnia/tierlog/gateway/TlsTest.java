@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.TlsFixture.TlsCaller;
+import org.zinnia.tierlog.gateway.access.AccessControl;
 
 @Timeout(120)
 class TlsTest {
@@ -171,6 +172,43 @@ class TlsTest {
       assertThat(later.postPayment("after").statusCode()).isEqualTo(201);
       assertThat(later.fetchAccountOverGrpc()).isEqualTo("0:0");
     }
+  }
+
+  /** Bug 1044. */
+  @Test
+  void aListedCallerCannotIssueAnotherCallersCertificate() throws Exception {
+    TestCertificate monitor = tls.authority.issueVersion1Caller("CN=monitor");
+    // The JDK offers a certificate only if the server lists its issuer's name.
+    TestCertificate payer =
+        TestCertificate.createAuthority("CN=payer", getTomorrow()).issueVersion1Caller("CN=payer");
+    TestCertificate.writeCertificates(tls.files.clientAuthority(), monitor, payer);
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller forged =
+          tls.createCaller(fixture.gateway, Optional.of(monitor.issueCaller("CN=payer")));
+
+      assertThat(forged.postPayment("forged").body()).contains("\"status\":403", "CA:TRUE");
+      assertThatThrownBy(forged::fetchAccountOverGrpc).hasMessageStartingWith("PERMISSION_DENIED");
+      TlsCaller listed = tls.createCaller(fixture.gateway, Optional.of(payer));
+      assertThat(listed.postPayment("listed").statusCode()).isEqualTo(201);
+    }
+  }
+
+  /** Bug 1044. {@code openssl req -x509} marks a self-signed certificate as an authority. */
+  @Test
+  void refusesCallersWhileTheRolesNameAnAuthority() throws Exception {
+    TestCertificate monitor = TestCertificate.createAuthority("CN=monitor", getTomorrow());
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller prober = tls.createCaller(fixture.gateway, "CN=reader");
+
+      TestCertificate.writeCertificates(tls.files.clientAuthority(), tls.authority, monitor);
+      waitUntil(() -> prober.sendGet("/v1/status").statusCode() == 503);
+
+      TlsCaller forged =
+          tls.createCaller(fixture.gateway, Optional.of(monitor.issueCaller("CN=payer")));
+      assertThat(forged.postPayment("forged").body()).contains("\"status\":503", "CA:FALSE");
+    }
+    assertThatThrownBy(() -> new AccessControl(tls.files, tls.rolesFile))
+        .hasMessageContaining("CA:FALSE");
   }
 
   /** Bug 390. */

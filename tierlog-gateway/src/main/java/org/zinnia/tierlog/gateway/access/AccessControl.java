@@ -73,16 +73,35 @@ public final class AccessControl implements AutoCloseable {
       return Optional.of(
           "TLS needs a --roles file that lists a certificate, such as {\"version\": 1, \"callers\": {\"CN=payments\": \"pay\"}}");
     }
-    return getTls().flatMap(ServerTls::findFailure);
+    return findPolicyFailure().or(() -> getTls().flatMap(ServerTls::findFailure));
   }
 
-  /** Returns whether a file is unusable, so that its previous content is in effect. */
+  /** Returns why the loaded files may admit a caller that the operator has meant to exclude. */
+  private Optional<String> findPolicyFailure() {
+    return Optional.ofNullable(roles)
+        .flatMap(ReloadedFiles::findRepeatedFailure)
+        .or(() -> getTls().flatMap(ServerTls::findAuthorityReloadFailure))
+        .or(() -> getTls().flatMap(this::findAuthorityWithRole));
+  }
+
+  private Optional<String> findAuthorityWithRole(ServerTls serverTls) {
+    return serverTls.listAuthorityNames().stream()
+        .filter(getRoles()::listsName)
+        .findFirst()
+        .map(
+            name ->
+                "--roles lists \"%s\", an authority of --tls-client-ca, which can issue any caller's name; give that caller a certificate with CA:FALSE"
+                    .formatted(name.text()));
+  }
+
+  /** Returns whether a changed file is unusable. */
   public boolean hasReloadFailed() {
     return (tls != null && tls.hasReloadFailed()) || (roles != null && roles.hasFailed());
   }
 
   /**
-   * Returns the caller at {@code remote}, or throws {@link ForbiddenException}.
+   * Returns the caller at {@code remote}, or throws {@link ForbiddenException} or {@link
+   * AccessUnavailableException}.
    *
    * @param operation an HTTP path template or a gRPC method
    * @param session null for plain text
@@ -151,6 +170,13 @@ public final class AccessControl implements AutoCloseable {
               .formatted(
                   operation, required, callerName, role == null ? "no role" : "the role " + role),
           remote);
+    }
+    if (required != Role.MONITOR) {
+      findPolicyFailure()
+          .ifPresent(
+              failure -> {
+                throw new AccessUnavailableException(failure);
+              });
     }
     return callerName;
   }

@@ -43,15 +43,26 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
     return Collections.max(Lists.transform(certificates, X509Certificate::getNotAfter)).toInstant();
   }
 
-  /** Repeats the handshake's check, without the authorities that have expired. */
+  /** Returns the certificates that may issue others. */
+  List<X509Certificate> listIssuers() {
+    return certificates.stream().filter(ClientAuthorities::isAuthority).toList();
+  }
+
+  /**
+   * Repeats the handshake's check, without the authorities that have expired. The JDK lets any
+   * trust anchor of X.509 version 1 issue certificates, so a listed caller anchors only itself.
+   */
   void verifyChain(List<X509Certificate> chain) throws GeneralSecurityException, IOException {
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
     anchors.load(null, null);
     for (X509Certificate certificate : listValidCertificates()) {
-      anchors.setCertificateEntry(Integer.toString(anchors.size()), certificate);
+      if (isAuthority(certificate) || certificate.equals(chain.getFirst())) {
+        anchors.setCertificateEntry(Integer.toString(anchors.size()), certificate);
+      }
     }
     if (anchors.size() == 0) {
-      throw new CertificateException("every authority has expired");
+      throw new CertificateException(
+          "--tls-client-ca lists neither it nor a valid authority, which needs CA:TRUE");
     }
     TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
     factory.init(anchors);
@@ -63,11 +74,15 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
   /** A caller's own certificate may be listed instead of its authority. */
   private static boolean canAdmitCaller(X509Certificate certificate) {
     try {
-      return certificate.getBasicConstraints() >= 0
+      return isAuthority(certificate)
           || ServerCertificate.allowsPurpose(certificate, KeyPurposeId.id_kp_clientAuth);
     } catch (CertificateParsingException _) {
       return false;
     }
+  }
+
+  private static boolean isAuthority(X509Certificate certificate) {
+    return certificate.getBasicConstraints() >= 0;
   }
 
   private List<X509Certificate> listValidCertificates() {

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -31,6 +32,7 @@ final class ReloadedFiles<T> {
   private List<Bytes> loadedContents;
   private volatile T value;
   private volatile @Nullable String failure;
+  private volatile @Nullable String repeatedFailure;
 
   /** {@code option} is the command's option that names {@code files}. */
   ReloadedFiles(String option, List<Path> files, Loader<T> loader) throws IOException {
@@ -50,6 +52,11 @@ final class ReloadedFiles<T> {
     return failure != null;
   }
 
+  /** Returns the cause once two reloads in a row have failed. One may meet a half-written file. */
+  Optional<String> findRepeatedFailure() {
+    return Optional.ofNullable(repeatedFailure).map(cause -> option + " is unusable: " + cause);
+  }
+
   /** Tries unusable files again each time, because a certificate may become valid. */
   void reloadIfChanged() {
     try {
@@ -60,12 +67,14 @@ final class ReloadedFiles<T> {
         LOGGER.log(Logger.Level.INFO, "reloaded " + option + " " + files.getFirst());
       }
       failure = null;
+      repeatedFailure = null;
     } catch (IOException | RuntimeException e) {
       String cause =
           e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : e.toString();
       if (!cause.equals(failure)) {
-        LOGGER.log(Logger.Level.WARNING, "the previous " + option + " stays in effect: " + cause);
+        LOGGER.log(Logger.Level.WARNING, "cannot reload " + option + ": " + cause);
       }
+      repeatedFailure = failure == null ? null : cause;
       failure = cause;
     }
   }

@@ -9,9 +9,11 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +30,10 @@ public final class ServerTls {
   private static final int MAX_CACHED_CHAINS = 4096;
 
   private record LoadedContext(
-      ServerCertificate certificate, ClientAuthorities authorities, JdkSslContext context) {}
+      ServerCertificate certificate,
+      ClientAuthorities authorities,
+      List<CallerNames.Name> authorityNames,
+      JdkSslContext context) {}
 
   private final ReloadedFiles<ServerCertificate> certificate;
   private final ReloadedFiles<ClientAuthorities> authorities;
@@ -70,6 +75,15 @@ public final class ServerTls {
 
   Optional<String> findFailure() {
     return loaded.certificate().findFailure().or(loaded.authorities()::findFailure);
+  }
+
+  Optional<String> findAuthorityReloadFailure() {
+    return authorities.findRepeatedFailure();
+  }
+
+  /** Returns the names of the certificates that may issue callers' certificates. */
+  List<CallerNames.Name> listAuthorityNames() {
+    return loaded.authorityNames();
   }
 
   boolean hasReloadFailed() {
@@ -117,6 +131,15 @@ public final class ServerTls {
             .trustManager(authorities.certificates())
             .clientAuth(ClientAuth.REQUIRE)
             .build();
-    return new LoadedContext(certificate, authorities, (JdkSslContext) context);
+    List<CallerNames.Name> authorityNames = new ArrayList<>();
+    for (X509Certificate issuer : authorities.listIssuers()) {
+      try {
+        authorityNames.addAll(CallerNames.listNames(issuer));
+      } catch (CertificateParsingException | IllegalArgumentException _) {
+        // No caller can connect with a certificate whose names are malformed.
+      }
+    }
+    return new LoadedContext(
+        certificate, authorities, List.copyOf(authorityNames), (JdkSslContext) context);
   }
 }

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.zinnia.tierlog.client.DiscardedCursorException;
 import org.zinnia.tierlog.client.PrunedHistoryException;
+import org.zinnia.tierlog.gateway.access.AccessUnavailableException;
 import org.zinnia.tierlog.gateway.access.ForbiddenException;
 import org.zinnia.tierlog.gateway.writer.WriterOverloadedException;
 
@@ -58,6 +59,8 @@ public final class ApiException extends RuntimeException {
           new ApiException(Kind.DISCARDED_CURSOR, String.valueOf(discarded.getMessage()));
       case ForbiddenException denial ->
           new ApiException(Kind.FORBIDDEN, String.valueOf(denial.getMessage()));
+      case AccessUnavailableException unavailable ->
+          new ApiException(Kind.UNAVAILABLE, String.valueOf(unavailable.getMessage()));
       case CompletionException wrapper -> fromAsyncFailure(wrapper);
       case IllegalArgumentException invalid ->
           new ApiException(Kind.INVALID, String.valueOf(invalid.getMessage()));

@@ -12,6 +12,7 @@ import io.grpc.Status;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import org.zinnia.tierlog.gateway.access.AccessControl;
+import org.zinnia.tierlog.gateway.access.AccessUnavailableException;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.access.ForbiddenException;
 import org.zinnia.tierlog.gateway.api.GatewayMetrics;
@@ -37,9 +38,11 @@ record CallerInterceptor(AccessControl access, GatewayMetrics metrics)
               (InetSocketAddress)
                   Objects.requireNonNull(transport.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)),
               transport.get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
-    } catch (ForbiddenException e) {
-      call.close(Status.PERMISSION_DENIED.withDescription(e.getMessage()), new Metadata());
-      metrics.recordRequest(operation, Status.Code.PERMISSION_DENIED.name(), startNs);
+    } catch (ForbiddenException | AccessUnavailableException e) {
+      Status status =
+          e instanceof ForbiddenException ? Status.PERMISSION_DENIED : Status.UNAVAILABLE;
+      call.close(status.withDescription(e.getMessage()), new Metadata());
+      metrics.recordRequest(operation, status.getCode().name(), startNs);
       return new ServerCall.Listener<>() {};
     }
     return Contexts.interceptCall(Context.current().withValue(CALLER, caller), call, headers, next);

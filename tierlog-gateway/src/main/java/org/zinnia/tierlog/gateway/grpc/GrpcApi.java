@@ -355,7 +355,16 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
       Message request,
       StreamObserver<R> responses,
       Function<GatewayService, R> operation) {
-    runCall(method, request, responses, service -> responses.onNext(operation.apply(service)));
+    Caller caller = CallerInterceptor.CALLER.get();
+    runCall(
+        method,
+        request,
+        responses,
+        service -> {
+          // The request may follow its headers by any time.
+          caller.checkRole();
+          responses.onNext(operation.apply(service));
+        });
   }
 
   /** Uses a thread of its own, because gRPC runs no handler of a call until its method returns. */

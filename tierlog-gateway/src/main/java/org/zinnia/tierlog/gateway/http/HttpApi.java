@@ -179,6 +179,7 @@ record HttpApi(
             exchange.readJson(KeysBody.class, chargeBytes).idempotencyKeys(), List.of());
     Checks.checkArgument(
         keys.stream().allMatch(Objects::nonNull), "field idempotency_keys contains null");
+    caller.checkRole();
     exchange.sendJson(HttpStatus.OK_200, service.getPayments(keys));
   }
 
