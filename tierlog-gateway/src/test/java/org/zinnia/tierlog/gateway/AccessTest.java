@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.zinnia.tierlog.gateway.GatewayFixture.waitUntil;
 
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -17,6 +19,7 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.TlsFixture.TlsCaller;
 import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
+import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
 import org.zinnia.tierlog.gateway.v1.Payment;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import tools.jackson.databind.JsonNode;
@@ -235,17 +239,78 @@ class AccessTest {
     }
   }
 
+  /** Bug 1104. */
   @Test
-  void keepsTheRolesWhileTheirFileIsInvalid() throws Exception {
+  void refusesAReadWhoseBodyFollowsTheCallersRevocation() throws Exception {
     try (GatewayFixture fixture = tls.startGateway()) {
       TlsCaller reader = tls.createCaller(fixture.gateway, "CN=reader");
+      ClientCall<GetBalanceRequest, ?> call =
+          reader.channel().newCall(GatewayGrpc.getGetBalanceMethod(), CallOptions.DEFAULT);
+      CompletableFuture<Status> status = startCall(call);
+      assertThat(reader.fetchAccountOverGrpc()).isEqualTo("0:0");
+      byte[] body = "{\"idempotency_keys\":[\"a\"]}".getBytes(UTF_8);
+      try (Socket upload = reader.openSocket()) {
+        String headers =
+            "POST /v1/payment-states HTTP/1.1\r\nHost: a\r\nContent-Type: application/json\r\nExpect: 100-continue\r\nConnection: close\r\n";
+        upload
+            .getOutputStream()
+            .write((headers + "Content-Length: " + body.length + "\r\n\r\n").getBytes(UTF_8));
+        assertThat(upload.getInputStream().readNBytes(12))
+            .asString(UTF_8)
+            .isEqualTo("HTTP/1.1 100");
 
-      tls.writeRoles(Map.of("CN=reader", "pay", "CN=payer", "write"));
+        tls.writeRoles(Map.of("CN=reader", "monitor"));
+        waitUntil(() -> reader.sendGet("/v1/accounts/0:0/balance").statusCode() == 403);
+        upload.getOutputStream().write(body);
+        call.sendMessage(GetBalanceRequest.newBuilder().setAccount("0:0").build());
+        call.halfClose();
+
+        assertThat(upload.getInputStream()).asString(UTF_8).contains("HTTP/1.1 403");
+        assertThat(status.get().getCode()).isEqualTo(Status.Code.PERMISSION_DENIED);
+      }
+    }
+  }
+
+  /** Sends only the headers of {@code call}, and returns its final status. */
+  private static <R> CompletableFuture<Status> startCall(ClientCall<?, R> call) {
+    CompletableFuture<Status> result = new CompletableFuture<>();
+    call.start(
+        new ClientCall.Listener<>() {
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            result.complete(status);
+          }
+        },
+        new Metadata());
+    call.request(1);
+    return result;
+  }
+
+  /** Bug 1100. The invalid edit may be meant to revoke any caller. */
+  @ParameterizedTest
+  @ValueSource(strings = {"--roles", "--tls-client-ca"})
+  void grantsAndPaysNothingWhileAnAccessFileIsInvalid(String option) throws Exception {
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller reader = tls.createCaller(fixture.gateway, "CN=reader");
+      TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
+
+      if (option.equals("--roles")) {
+        tls.writeRoles(Map.of("CN=reader", "pay", "CN=payer", "write"));
+      } else {
+        Files.writeString(tls.files.clientAuthority(), "");
+      }
       waitUntil(() -> reader.sendGet("/metrics").body().contains("reload_failed 1.0"));
-
       assertThat(reader.postPayment("key").statusCode()).isEqualTo(403);
-      assertThat(tls.createCaller(fixture.gateway, "CN=payer").postPayment("key").statusCode())
-          .isEqualTo(201);
+      waitUntil(() -> reader.sendGet("/v1/status").statusCode() == 503);
+
+      assertThat(payer.postPayment("key").body()).contains("\"status\":503", option);
+      assertThat(payer.sendGet("/v1/accounts/0:0/balance").statusCode()).isEqualTo(503);
+      assertThatThrownBy(payer::fetchAccountOverGrpc).hasMessageStartingWith("UNAVAILABLE");
+
+      tls.writeRoles(Map.of("CN=reader", "read", "CN=payer", "pay"));
+      tls.authority.writeCertificate(tls.files.clientAuthority());
+      waitUntil(() -> reader.sendGet("/v1/status").statusCode() == 200);
+      assertThat(payer.postPayment("key").statusCode()).isEqualTo(201);
     }
   }
 
@@ -289,6 +354,26 @@ class AccessTest {
           .extracting(event -> event.at("/payments/0/status").asString())
           .containsExactly("saved", "saved", "saved");
       assertThat(answers.getFirst().at("/payments/0/index").asLong()).isEqualTo(index);
+    }
+  }
+
+  /** Bug 1013. */
+  @Test
+  void submitsNoPaymentUntilItsCallerIsInTheDataDirectory() throws Exception {
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
+      Path callers = Files.createFile(directory.resolve("data/callers"));
+      var answer = new FutureTask<>(() -> payer.postPayment("recorded"));
+      Thread.startVirtualThread(answer);
+
+      waitUntil(() -> answer.isDone() || payer.sendGet("/v1/status").body().contains("who pays"));
+      assertThat(payer.sendGet("/v1/payments/recorded").statusCode()).isEqualTo(404);
+      Files.delete(callers);
+
+      assertThat(answer.get().statusCode()).isEqualTo(201);
+      try (Stream<Path> files = Files.list(callers)) {
+        assertThat(files.findAny().orElseThrow()).content().contains("CN=payer", "recorded");
+      }
     }
   }
 

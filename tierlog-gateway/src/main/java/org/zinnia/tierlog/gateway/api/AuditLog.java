@@ -1,12 +1,16 @@
 package org.zinnia.tierlog.gateway.api;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
@@ -27,14 +31,24 @@ public final class AuditLog implements AutoCloseable {
 
   private record PendingWrite(long startNs, String cause) {}
 
+  private record Request(List<String> messages, CompletableFuture<Void> completion) {}
+
+  private interface Write {
+    void runWrite() throws IOException;
+  }
+
   private final Sink sink;
+  private final CallerFiles files;
+  private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("gateway-audit").daemon().factory());
   private volatile @Nullable PendingWrite pendingWrite;
 
-  public AuditLog(Sink sink) {
+  /** Each line goes to {@code sink}, and to a synced file in {@code directory}. */
+  public AuditLog(Sink sink, Path directory) {
     this.sink = sink;
+    this.files = new CallerFiles(directory);
   }
 
   @Override
@@ -49,32 +63,52 @@ public final class AuditLog implements AutoCloseable {
         .map(write -> "the gateway cannot log who pays: " + write.cause());
   }
 
-  /** Blocks until all of {@code messages} are written, or throws {@link ApiException}. */
+  /** Blocks until all of {@code messages} are durable, or throws {@link ApiException}. */
   void writeLines(List<String> messages, long deadlineNs) {
     Optional<String> stall = findStall();
     if (stall.isPresent()) {
       throw new ApiException(Kind.UNAVAILABLE, stall.get());
     }
-    CompletableFuture<Void> completion;
+    Request request = new Request(messages, new CompletableFuture<>());
+    requests.add(request);
     try {
-      completion = CompletableFuture.runAsync(() -> messages.forEach(this::writeLine), executor);
+      executor.execute(this::writeQueuedRequests);
+      ApiException.awaitResult(request.completion(), deadlineNs);
     } catch (RejectedExecutionException _) {
       throw new ApiException(Kind.UNAVAILABLE, "the gateway is stopping");
-    }
-    try {
-      ApiException.awaitResult(completion, deadlineNs);
     } finally {
-      completion.cancel(false);
+      if (request.completion().cancel(false)) {
+        requests.remove(request);
+      }
+    }
+  }
+
+  /** One sync covers all requests that have arrived during the previous one. */
+  private void writeQueuedRequests() {
+    List<Request> group = new ArrayList<>();
+    requests.drainTo(group);
+    if (group.isEmpty()) {
+      return;
+    }
+    List<String> messages = group.stream().flatMap(queued -> queued.messages().stream()).toList();
+    try {
+      for (String message : messages) {
+        retryWrite("its log is blocked", () -> sink.writeLine(message));
+      }
+      retryWrite("the disk of --data does not answer", () -> files.appendLines(messages));
+      group.forEach(queued -> queued.completion().complete(null));
+    } catch (RuntimeException e) {
+      group.forEach(queued -> queued.completion().completeExceptionally(e));
     }
   }
 
   /** Retries without a limit, since a gateway that is not ready gets no request that would. */
-  private void writeLine(String message) {
+  private void retryWrite(String stallCause, Write write) {
     long startNs = System.nanoTime();
-    pendingWrite = new PendingWrite(startNs, "its log is blocked");
+    pendingWrite = new PendingWrite(startNs, stallCause);
     while (true) {
       try {
-        sink.writeLine(message);
+        write.runWrite();
         pendingWrite = null;
         return;
       } catch (IOException e) {
