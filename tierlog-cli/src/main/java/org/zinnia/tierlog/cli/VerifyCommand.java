@@ -33,7 +33,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
-import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
@@ -191,21 +191,21 @@ final class VerifyCommand implements Callable<Integer> {
 
   private void checkMessage(Receipt receipt, Path file, @Nullable String defaultCurrency)
       throws IOException {
-    Bytes message =
-        findAttachment(receipt, file)
-            .orElseThrow(
-                () ->
-                    new InvalidProofException(
-                        "the receipt is not of a payment with the --message file attached"));
     Payment payment =
         GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
-    CurrencyCode currency = payment == null ? null : payment.currency();
+    SingleTransfer single = SingleTransfer.tryParse(receipt.getInstruction());
+    Bytes message = single == null ? null : findAttachment(single, payment, file).orElse(null);
+    if (single == null || message == null) {
+      throw new InvalidProofException(
+          "the receipt is not of a payment with the --message file attached");
+    }
+    CurrencyCode currency = single.currency();
     if (currency == null && defaultCurrency != null) {
       currency = CurrencyCode.parse(defaultCurrency);
     }
     MessageCheck check =
         MessageCheck.checkAttachment(
-            payment == null ? Transfer.parse(receipt.getInstruction()) : payment.transfer(),
+            payment == null ? single.transfer() : payment.transfer(),
             currency,
             message,
             participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
@@ -226,9 +226,8 @@ final class VerifyCommand implements Callable<Integer> {
    * Returns the attachment if {@code file} matches it. A gateway puts its own record before the
    * caller's attachment.
    */
-  private Optional<Bytes> findAttachment(Receipt receipt, Path file) throws IOException {
-    Payment payment =
-        GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
+  private Optional<Bytes> findAttachment(
+      SingleTransfer single, @Nullable Payment payment, Path file) throws IOException {
     if (payment != null && payment.isEncrypted()) {
       try (InputStream input = Files.newInputStream(file)) {
         return Optional.of(decryptMessage(payment))
@@ -239,8 +238,7 @@ final class VerifyCommand implements Callable<Integer> {
         .filter(
             message ->
                 (payment != null && payment.transfer().attachment().equals(message))
-                    || (Transfer.parseHeader(receipt.getInstruction()) != null
-                        && Transfer.parse(receipt.getInstruction()).attachment().equals(message)));
+                    || single.transfer().attachment().equals(message));
   }
 
   private Bytes decryptMessage(Payment payment) throws IOException {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,13 @@ import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** A plain transfer is never taken for one in another currency than the ledger's default. */
 @Timeout(600)
@@ -82,6 +90,36 @@ class DefaultCurrencyTest {
 
       assertThatThrownBy(() -> proposal.verify(epoch))
           .hasMessageContaining("default_currency is CHF, which cannot change");
+    }
+  }
+
+  /** Bug 1103. */
+  @Test
+  void verifiesTheMessageOfAPaymentThatNamesItsCurrencyWithoutAGateway() throws Exception {
+    String text = TestGateway.createMessage("key", "1", "EUR");
+    Leg leg = new Leg(new AccountId(0, 0), new AccountId(1, 0), 100, CurrencyCode.parse("EUR"));
+    Path instruction =
+        Files.write(
+            directory.resolve("instruction"),
+            new Encoder()
+                .write(new LedgerInstruction.LinkedTransfers(Transfer.NO_EXPIRY, List.of(leg)))
+                .writeFixedBytes(Bytes.encodeUtf8(text))
+                .toBytes()
+                .toArray());
+    Path receipts = directory.resolve("receipts");
+    // The ledger has no account in that currency, but a receipt proves a rejected payment too.
+    CommandResult.runCommand(
+            "submit --genesis %s --member 0 --key %s/client.key --allow-transfers --receipts %s %s",
+            cluster.getGenesisFile(), cluster.getKeyDirectory(0), receipts, instruction)
+        .assertSuccess();
+
+    try (Stream<Path> files = Files.list(receipts)) {
+      CommandResult.runCommand(
+              "verify --genesis %s --message %s %s",
+              cluster.getGenesisFile(),
+              Files.writeString(directory.resolve("message.xml"), text),
+              files.filter(file -> file.toString().endsWith(".json")).findAny().orElseThrow())
+          .assertSuccess();
     }
   }
 

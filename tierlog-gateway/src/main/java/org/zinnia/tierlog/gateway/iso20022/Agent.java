@@ -24,12 +24,12 @@ record Agent(String bic, String memberId) {
         institution.getChild("BICFI").getText(), prefix + membership.getChild("MmbId").getText());
   }
 
-  AccountId resolveAccount(Participants participants) throws Rejection {
+  AccountId resolveAccount(Participants participants, String currency) throws Rejection {
     String name = bic.isEmpty() ? memberId : bic;
     if (name.isEmpty()) {
       throw new Rejection(Reason.UNKNOWN_BANK, "an agent has neither BICFI nor MmbId");
     }
-    Optional<AccountId> account = participants.findAccount(name);
+    Optional<AccountId> account = participants.selectCurrency(currency).findAccount(name);
     if (account.isEmpty()) {
       throw new Rejection(
           Reason.UNKNOWN_BANK, "agent " + name + " is not in the participants file");
@@ -44,7 +44,7 @@ record Agent(String bic, String memberId) {
   boolean namesOtherMember(Participants participants, int member) {
     return Stream.of(bic, memberId)
         .filter(name -> !name.isEmpty())
-        .flatMap(name -> participants.findAccount(name).stream())
-        .anyMatch(account -> account.member() != member);
+        .flatMap(name -> participants.findMember(name).stream())
+        .anyMatch(named -> named != member);
   }
 }

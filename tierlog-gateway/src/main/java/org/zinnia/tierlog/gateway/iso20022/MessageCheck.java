@@ -55,14 +55,7 @@ public enum MessageCheck {
             attachment,
             participants);
       }
-      String code = currency.toString();
-      return compareMessage(
-          transfer,
-          code,
-          attachment,
-          participants != null && participants.listCurrencies().contains(code)
-              ? participants.selectCurrency(code)
-              : null);
+      return compareMessage(transfer, currency.toString(), attachment, participants);
     } catch (IllegalArgumentException | XMLStreamException _) {
       return DISAGREES;
     }
@@ -124,8 +117,8 @@ public enum MessageCheck {
       totals.addAmount(parsed.getAmount());
       isConfirmed &=
           parsed.transaction().error() == null
-              && hasAccount(parsed.getPayer(), transfer.payer(), participants)
-              && hasAccount(parsed.getPayee(), transfer.payee(), participants);
+              && hasAccount(parsed.getPayer(), transfer.payer(), currency, participants)
+              && hasAccount(parsed.getPayee(), transfer.payee(), currency, participants);
     }
     totals.checkCount();
     totals.checkSums();
@@ -144,9 +137,11 @@ public enum MessageCheck {
   }
 
   private static boolean hasAccount(
-      Agent agent, AccountId account, @Nullable Participants participants) {
+      Agent agent, AccountId account, String currency, @Nullable Participants participants) {
     try {
-      return participants != null && agent.resolveAccount(participants).equals(account);
+      return participants != null
+          && participants.listCurrencies().contains(currency)
+          && agent.resolveAccount(participants, currency).equals(account);
     } catch (Rejection _) {
       return false;
     }

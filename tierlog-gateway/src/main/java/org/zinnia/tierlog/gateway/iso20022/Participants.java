@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Ascii;
 import java.util.Collections;
 import java.util.Currency;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,9 @@ public record Participants(
     accounts = Collections.unmodifiableMap(normalized);
     otherCurrencies = List.copyOf(otherCurrencies);
     Set<String> currencies = new HashSet<>(Set.of(currency));
+    // The currency and the account under which each agent is listed first.
+    Map<String, Map.Entry<String, String>> firstAccounts = new HashMap<>();
+    accounts.forEach((agent, account) -> firstAccounts.put(agent, Map.entry(currency, account)));
     for (Participants other : otherCurrencies) {
       Checks.checkArgument(
           currencies.add(other.currency()), "currency %s is listed twice", other.currency());
@@ -60,17 +64,19 @@ public record Participants(
           other.otherCurrencies().isEmpty(),
           "currency %s has other_currencies, expected them only at the top level",
           other.currency());
-      for (String agent : other.accounts().keySet()) {
-        String account = normalized.get(agent);
-        Checks.checkArgument(
-            account == null
-                || AccountId.parse(account).member()
-                    == other.findAccount(agent).orElseThrow().member(),
-            "%s has accounts of different members for %s and %s",
-            agent,
-            currency,
-            other.currency());
-      }
+      other
+          .accounts()
+          .forEach(
+              (agent, account) -> {
+                Map.Entry<String, String> first =
+                    firstAccounts.computeIfAbsent(agent, _ -> Map.entry(other.currency(), account));
+                Checks.checkArgument(
+                    AccountId.parse(first.getValue()).member() == AccountId.parse(account).member(),
+                    "%s has accounts of different members for %s and %s",
+                    agent,
+                    first.getKey(),
+                    other.currency());
+              });
     }
   }
 
@@ -97,6 +103,14 @@ public record Participants(
 
   Optional<AccountId> findAccount(String agent) {
     return Optional.ofNullable(accounts.get(normalizeAgent(agent))).map(AccountId::parse);
+  }
+
+  /** Returns the member that {@code agent} names, under whichever currency it is listed. */
+  Optional<Integer> findMember(String agent) {
+    return Stream.concat(Stream.of(this), otherCurrencies.stream())
+        .flatMap(listing -> listing.findAccount(agent).stream())
+        .map(AccountId::member)
+        .findFirst();
   }
 
   int getFractionDigits() {
