@@ -33,8 +33,11 @@ import tools.jackson.databind.ser.std.ToStringSerializer;
  * repeated field and a fractional amount are errors.
  */
 final class ApiJson {
-  /** Twice that of the largest valid request. Short tokens take far more memory than bytes. */
-  private static final int MAX_TOKEN_COUNT = 200_000;
+  /**
+   * Above that of the largest valid request, 1,000 instructions of 64 legs with 10 tokens each.
+   * Short tokens take far more memory than bytes.
+   */
+  private static final int MAX_TOKEN_COUNT = 700_000;
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder(
