@@ -121,6 +121,12 @@ final class KeygenCommand implements Callable<Integer> {
   boolean retiresClientKeys;
 
   @Option(
+      names = "--replace-lost-keys",
+      description =
+          "With --from and --rotate: replace a client or decryption key whose file is lost.")
+  boolean replacesLostKeys;
+
+  @Option(
       names = "--client-key-uri",
       paramLabel = "URI",
       description = "The PKCS #11 URI of an Ed25519 key that becomes the new client key.")
@@ -140,7 +146,8 @@ final class KeygenCommand implements Callable<Integer> {
     Member member;
     if (sourceDirectory == null) {
       Checks.checkArgument(
-          collectChanges().isEmpty(), "--rotate and --retire-client-keys need --from");
+          collectChanges().isEmpty(),
+          "--replace-lost-keys, --rotate and --retire-client-keys need --from");
       member =
           KeyGenerator.generateMember(
               createProfile(), ProtocolVersion.LATEST, clientKeyUri, keyDirectory, crypto);
@@ -220,6 +227,9 @@ final class KeygenCommand implements Callable<Integer> {
     }
     if (retiresClientKeys) {
       changes.add(KeyChange.RETIRE_CLIENT_KEYS);
+    }
+    if (replacesLostKeys) {
+      changes.add(KeyChange.REPLACE_LOST_KEYS);
     }
     return changes;
   }

@@ -59,10 +59,6 @@ final class ClientKeySet {
     Bytes key = uri == null ? generateKey(Kind.CLIENT) : Pkcs11Signer.open(uri).getPublicKey();
     clientKeys.remove(key);
     clientKeys.add(key);
-    // A hardware security module only signs.
-    if (uri != null && encryptionKey == null) {
-      replaceDecryptionKey();
-    }
   }
 
   void replaceDecryptionKey() {

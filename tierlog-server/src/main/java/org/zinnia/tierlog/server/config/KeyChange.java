@@ -9,5 +9,7 @@ public enum KeyChange {
   /** Replaces the decryption key, or adds the first one. */
   ROTATE_DECRYPTION_KEY,
   /** Lists only the newest client key. */
-  RETIRE_CLIENT_KEYS
+  RETIRE_CLIENT_KEYS,
+  /** Lets the other changes replace a client or decryption key whose file is missing. */
+  REPLACE_LOST_KEYS
 }

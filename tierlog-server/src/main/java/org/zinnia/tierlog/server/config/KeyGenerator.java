@@ -134,13 +134,16 @@ public final class KeyGenerator {
     }
     ClientKeySet clientKeys = new ClientKeySet(crypto.ed25519());
     clientKeys.copyKeys(source, sourceDirectory);
+    Kind decryptingKind = source.encryptionKey() == null ? Kind.CLIENT : Kind.DECRYPTION;
     if (changes.contains(KeyChange.ROTATE_DECRYPTION_KEY)) {
-      checkKeyExists(
-          sourceDirectory, source.encryptionKey() == null ? Kind.CLIENT : Kind.DECRYPTION);
+      checkKeyExists(sourceDirectory, decryptingKind, changes);
       clientKeys.replaceDecryptionKey();
     }
     if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
-      checkKeyExists(sourceDirectory, Kind.CLIENT);
+      checkKeyExists(sourceDirectory, Kind.CLIENT, changes);
+      Checks.checkArgument(
+          clientKeyUri == null || clientKeys.getEncryptionKey() != null,
+          "the member has no decryption key, and a key in an HSM cannot decrypt. First run keygen with --rotate decryption, and restart the gateways with that key before the proposal");
       clientKeys.addClientKey(clientKeyUri);
     }
     if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
@@ -222,10 +225,11 @@ public final class KeyGenerator {
     return KeyFile.read(kind.resolveFile(keyDirectory), kind);
   }
 
-  private static void checkKeyExists(Path keyDirectory, Kind kind) {
+  private static void checkKeyExists(Path keyDirectory, Kind kind, Set<KeyChange> changes) {
     Checks.checkArgument(
-        Files.exists(kind.resolveFile(keyDirectory)),
-        "%s is missing, and nothing else decrypts the member's earlier messages. Copy it there before the rotation; if it is lost, run keygen without --from",
+        changes.contains(KeyChange.REPLACE_LOST_KEYS)
+            || Files.exists(kind.resolveFile(keyDirectory)),
+        "%s is missing, and may be the only key that decrypts some of the member's messages. Copy it there before the rotation; if it is lost, add --replace-lost-keys",
         kind.resolveFile(keyDirectory));
   }
 
