@@ -181,7 +181,7 @@ groups:
           summary: "Gateway {{ $labels.instance }} cannot load a changed TLS or roles file"
 
       - alert: TierlogGatewayKeysAtRisk
-        expr: tierlog_gateway_checkpoint_failed == 1 or tierlog_gateway_key_gap == 1
+        expr: tierlog_gateway_checkpoint_failed == 1 or tierlog_gateway_key_gap == 1 or tierlog_gateway_table_incomplete == 1
         for: 5m
         labels: {severity: warning}
         annotations:

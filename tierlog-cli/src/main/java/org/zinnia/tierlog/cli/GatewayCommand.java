@@ -8,12 +8,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.Gateway;
@@ -24,7 +22,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
-import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.server.runtime.BlockingLog;
 import org.zinnia.tierlog.server.runtime.LogFormat;
 import org.zinnia.tierlog.server.runtime.Logging;
@@ -154,7 +151,7 @@ final class GatewayCommand implements Callable<Integer> {
                 settings,
                 context,
                 client.newClient(context),
-                readDecryptionSecrets(context),
+                readDecryptionSecrets(),
                 auditLog::writeLine)) {
       Runtime.getRuntime()
           .addShutdownHook(
@@ -171,26 +168,12 @@ final class GatewayCommand implements Callable<Integer> {
     return ExitCodes.SUCCESS;
   }
 
-  private List<Bytes> readDecryptionSecrets(ClientContext context) throws IOException {
+  private List<Bytes> readDecryptionSecrets() throws IOException {
     List<Bytes> secrets =
         new ArrayList<>(ClientKeys.readDecryptionSecrets(client.resolveKeyFile()));
     for (Path file : previousKeyFiles) {
       secrets.add(KeyFile.read(file, KeyFile.Kind.CLIENT, Set.of(KeyFile.Kind.DECRYPTION)));
     }
-    List<Bytes> publicKeys =
-        secrets.stream()
-            .map(secret -> new NativeEd25519Scheme().createSigner(secret).getPublicKey())
-            .toList();
-
-    Checks.checkArgument(
-        BoundaryFetcher.fetchUntil(
-            context.getEpochs(),
-            known ->
-                !Collections.disjoint(
-                    publicKeys, known.getMember(client.member).listRecipientKeys())),
-        "no key decrypts the messages to member %d: copy its decryption.key into the directory of %s",
-        client.member,
-        client.resolveKeyFile());
     return secrets;
   }
 

@@ -303,11 +303,15 @@ class RetentionCommandsTest {
   @Test
   void aSettledTransactionWhoseKeyIsLostIsNeverReportedAsRejected() throws Exception {
     String message = TestGateway.createMessage("paid", "0.01", "EUR");
+    long latestTimeMs = System.currentTimeMillis() + Duration.ofMinutes(4).toMillis();
+    UUID latestUetr = new UUID((latestTimeMs << 16) | 0x7000, Long.MIN_VALUE);
     List<String> messages =
-        List.of(
-            message,
-            message.replace("</TxId>", "</TxId><UETR>0fffffff-ffff-7000-8000-000000000000</UETR>"));
+        List.of(message, message.replace("</TxId>", "</TxId><UETR>" + latestUetr + "</UETR>"));
     try (TestGateway gateway = startGateway("first")) {
+      // Bug 1029.
+      String datedAhead =
+          message.replace("</TxId>", "</TxId><UETR>0fffffff-ffff-7000-8000-000000000000</UETR>");
+      assertThat(gateway.postMessage(datedAhead).body()).contains("<TxSts>RJCT");
       for (String xml : messages) {
         assertThat(gateway.postMessage(xml).body()).contains("<TxSts>ACSC");
       }

@@ -202,12 +202,37 @@ public final class FakeCluster implements AutoCloseable {
 
   /** Orders a governance record after which {@code secret} is the member's only client key. */
   public void replaceClientKey(int member, Bytes secret) {
-    Epoch epoch = log.getLatest().epoch;
-    Configuration current = epoch.getConfiguration();
-    Member changed =
-        current
+    changeMember(
+        member,
+        log.getLatest()
+            .epoch
+            .getConfiguration()
             .getMember(member)
-            .withClientKeys(List.of(CRYPTO.ed25519().createSigner(secret).getPublicKey()));
+            .withClientKeys(List.of(CRYPTO.ed25519().createSigner(secret).getPublicKey())));
+  }
+
+  public void replaceDecryptionKey(int member, Bytes secret) {
+    Member old = log.getLatest().epoch.getConfiguration().getMember(member);
+    changeMember(
+        member,
+        new Member(
+            old.name(),
+            old.region(),
+            old.peerAddress(),
+            old.clientAddress(),
+            old.voteKey(),
+            old.possessionProof(),
+            old.replyKey(),
+            old.tlsCertificate(),
+            old.clientKeys(),
+            old.accountCount(),
+            old.openingBalance(),
+            old.governanceKey(),
+            CRYPTO.ed25519().createSigner(secret).getPublicKey()));
+  }
+
+  private void changeMember(int member, Member changed) {
+    Configuration current = log.getLatest().epoch.getConfiguration();
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,

@@ -24,6 +24,7 @@ import org.zinnia.tierlog.gateway.payment.RocksKeyTable;
 import org.zinnia.tierlog.gateway.writer.LogProbe;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** A running gateway: its key table, its client, its role and its listeners. */
@@ -55,7 +56,7 @@ public final class Gateway implements AutoCloseable {
       AccessControl access = new AccessControl(settings.tls(), settings.rolesFile());
       closeSteps.push(access::close);
       admission.getMetrics().registerAccess(access);
-      AuditLog auditLog = new AuditLog(auditSink);
+      AuditLog auditLog = new AuditLog(auditSink, settings.dataDirectory().resolve("callers"));
       closeSteps.push(auditLog::close);
       RocksKeyTable table =
           RocksKeyTable.open(
@@ -83,11 +84,13 @@ public final class Gateway implements AutoCloseable {
       log.refreshFloor().join();
       RetentionGuard guard =
           new RetentionGuard(
-              settings.checkpointDirectory() == null ? log::findLogRetention : Optional::empty);
+              settings.checkpointDirectory() == null ? log::findLastLogRetention : Optional::empty);
       closeSteps.push(guard::close);
       MemberIdentity identity =
           new MemberIdentity(context.getEpochs(), settings.member(), clientBuilder.getSigner());
       MessageCipher cipher = new MessageCipher(decryptionSecrets, identity::getConfiguration);
+      Optional<String> missingKey = cipher.findMissingKey(settings.member());
+      Checks.checkArgument(missingKey.isEmpty(), "%s", missingKey.orElse(""));
       if (settings.participants() != null) {
         WarmUpFile.startProcessing(settings.member(), cipher);
       }
@@ -104,7 +107,7 @@ public final class Gateway implements AutoCloseable {
       admission.getMetrics().registerCheckpoints(() -> checkpoints.hasFailed() || guard.isUnsafe());
       KeyIndex keys =
           new KeyIndex(log, settings.member(), table, cipher, settings.retention(), checkpoints);
-      admission.getMetrics().registerKeyGap(keys::hasGap);
+      admission.getMetrics().registerKeys(() -> keys.getGap().isPresent(), keys::isIncomplete);
       WriterElection election =
           new WriterElection(
               log,

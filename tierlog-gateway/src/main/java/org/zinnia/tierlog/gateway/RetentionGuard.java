@@ -18,7 +18,7 @@ import org.zinnia.tierlog.protocol.Checks;
 final class RetentionGuard implements AutoCloseable {
   private static final Logger LOGGER = System.getLogger(RetentionGuard.class.getName());
   private static final String CAUSE =
-      "the log has a retention period, so this gateway needs --checkpoints DIR on another disk than --data";
+      "the log has a retention period or has had one, so this gateway needs --checkpoints DIR on another disk than --data";
 
   private final Supplier<Optional<Duration>> retention;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -48,8 +48,9 @@ final class RetentionGuard implements AutoCloseable {
   private void checkRetention() {
     Duration delay = retention.get().map(period -> period.dividedBy(2)).orElse(null);
     if (delay == null) {
-      unsafeSinceNs = OptionalLong.empty();
-    } else if (unsafeSinceNs.isEmpty()) {
+      return;
+    }
+    if (unsafeSinceNs.isEmpty()) {
       unsafeSinceNs = OptionalLong.of(System.nanoTime());
       LOGGER.log(
           Logger.Level.ERROR, CAUSE + "; without it, it exits in " + delay.toSeconds() + " s");

@@ -26,7 +26,9 @@ import org.zinnia.tierlog.gateway.payment.WriterGeneration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** {@link LogAccess} through the SDK, which verifies every answer and fails over. Thread-safe. */
 final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable {
@@ -135,6 +137,18 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   @Override
+  public Optional<Duration> findLastLogRetention() {
+    EpochChain epochs = context.getEpochs();
+    for (long number = epochs.getLatestEpoch().getNumber(); number >= 0; number--) {
+      Long retentionS = epochs.getEpoch(number).getParameters().retentionS();
+      if (retentionS != null) {
+        return Optional.of(Duration.ofSeconds(retentionS));
+      }
+    }
+    return Optional.empty();
+  }
+
+  @Override
   public CompletableFuture<Bytes> fetchReceipt(InstructionId id) {
     return client
         .lookUp(id)
@@ -170,12 +184,13 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
       return Long.MAX_VALUE;
     }
     long endIndex = 0;
-    for (Epoch epoch = context.getEpochs().getLatestEpoch();
-        epoch.getTerm().number() > logTerm;
-        epoch = context.getEpochs().getEpoch(epoch.getNumber() - 1)) {
+    Epoch epoch = context.getEpochs().getLatestEpoch();
+    while (epoch.getTerm().number() > logTerm) {
       endIndex = epoch.getStartCheckpoint().logSize();
+      epoch = context.getEpochs().getEpoch(epoch.getNumber() - 1);
     }
-    return endIndex;
+    // Nothing shows where a term that a later plan has discarded as a whole left this log.
+    return epoch.getTerm().number() == logTerm ? endIndex : 0;
   }
 
   @Override
@@ -186,6 +201,12 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   @Override
   public @Nullable Hash findJarSha256() {
     return context.getEpochs().getLatestEpoch().getConfiguration().application().jarSha256();
+  }
+
+  @Override
+  public @Nullable CurrencyCode findDefaultCurrency() {
+    String code = context.getEpochs().getLatestEpoch().getDefaultCurrency();
+    return code == null ? null : CurrencyCode.parse(code);
   }
 
   @Override

@@ -147,6 +147,16 @@ class DatedKeysApiTest {
         .isEqualTo(410);
   }
 
+  /** Bug 1029. */
+  @Test
+  void rejectsAUetrThatIsDatedAhead() {
+    String uetr = createDatedKey(1L << 47, 2);
+
+    IsoFiles.assertRejected(
+        IsoFiles.postFile(standby, createFile(uetr)).getFirst(), "FF01", "ahead");
+    assertThat(caller.sendGet("/v1/payments/" + uetr).statusCode()).isEqualTo(404);
+  }
+
   private static String createFile(String uetr) {
     return IsoFiles.createFile("run", IsoFiles.createTransaction("<UETR>" + uetr + "</UETR>"));
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.IsoFiles.createFile;
 import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
 import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
@@ -54,6 +55,19 @@ class IsoEncryptionTest {
     postFile(fixture.gateway, FILE);
 
     assertOnlyNewKeyDecrypts();
+  }
+
+  /** Bug 1008. */
+  @Test
+  void aGatewayWithoutTheCurrentDecryptionKeyIsNotReadyAndDoesNotStart(@TempDir Path directory)
+      throws Exception {
+    fixture.cluster.replaceDecryptionKey(0, NEW_SECRET);
+    HttpCaller caller = new HttpCaller(fixture.gateway);
+    assertThat(caller.sendGet("/v1/accounts/0:0/balance").statusCode()).isEqualTo(200);
+
+    assertThat(caller.sendGet("/v1/status").body()).contains("503", "no key decrypts");
+    assertThatThrownBy(() -> fixture.startGateway(0, directory.resolve("stale")))
+        .hasMessageContaining("no key decrypts");
   }
 
   /** The body exceeds the buffers, so its first transaction is encrypted before the change. */

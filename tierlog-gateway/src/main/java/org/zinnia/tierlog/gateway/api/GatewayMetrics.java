@@ -61,7 +61,7 @@ public final class GatewayMetrics {
   public void registerAccess(AccessControl access) {
     registerFlag(
         "tierlog_gateway_reload_failed",
-        "1 while a TLS or roles file is unusable, and its previous content is in effect.",
+        "1 while a TLS or roles file is unusable.",
         access::hasReloadFailed);
     access.getTls().ifPresent(this::registerExpiries);
   }
@@ -69,11 +69,15 @@ public final class GatewayMetrics {
   public void registerCheckpoints(BooleanSupplier hasFailed) {
     registerFlag(
         "tierlog_gateway_checkpoint_failed",
-        "1 if the last checkpoint of the key table has failed, or --checkpoints is missing.",
+        "1 if the last checkpoint of the key table has failed or is overdue, or --checkpoints is missing.",
         hasFailed);
   }
 
-  public void registerKeyGap(BooleanSupplier hasGap) {
+  public void registerKeys(BooleanSupplier hasGap, BooleanSupplier isIncomplete) {
+    registerFlag(
+        "tierlog_gateway_table_incomplete",
+        "1 while the key table cannot follow the log, because it lacks a record.",
+        isIncomplete);
     registerFlag(
         "tierlog_gateway_key_gap",
         "1 while the key table lacks the keys of pruned records.",

@@ -72,6 +72,7 @@ public final class GatewayService {
   private final WriterRouter router;
   private final AuditLog auditLog;
   private final PaymentAudit audit;
+  private final MessageCipher cipher;
 
   private final @Nullable FileSettlement files;
   private final Duration timeout;
@@ -92,11 +93,13 @@ public final class GatewayService {
     this.identity = identity;
     this.member = identity.member();
     this.client = client;
-    this.termGuard = new LogTermGuard(logTerm);
     this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
+    this.termGuard =
+        new LogTermGuard(logTerm, floorRefreshes::requestRead, System::currentTimeMillis, timeout);
     this.election = election;
     this.router = new WriterRouter(election, client::getFloor, metrics, WRITER_RETRY_DELAY);
 
+    this.cipher = cipher;
     this.auditLog = auditLog;
     this.audit = new PaymentAudit(auditLog);
     this.files =
@@ -120,10 +123,10 @@ public final class GatewayService {
     this.feeds = new LogFeeds(identity, cipher, participants, client, termGuard, timeout);
   }
 
-  /** Returns why a payment could not be saved now, or empty if it could. */
+  /** Returns why a payment could not be saved or an incoming message read now, or else empty. */
   public Optional<String> findUnreadyReason() {
     return election.getWriter().isDone()
-        ? election.findFailure().or(auditLog::findStall)
+        ? election.findFailure().or(auditLog::findStall).or(() -> cipher.findMissingKey(member))
         : election.findFailure().or(() -> Optional.of("the member's writer is being replaced"));
   }
 
@@ -260,7 +263,11 @@ public final class GatewayService {
     Map<String, SavedPayment> payments = found.payments();
     Map<Long, OutcomeCode> outcomes =
         readRetainedOutcomes(
-            payments.values().stream().map(SavedPayment::index).toList(), deadlineNs);
+            payments.values().stream()
+                .filter(SavedPayment::hasIndex)
+                .map(SavedPayment::index)
+                .toList(),
+            deadlineNs);
     List<PaymentState> states = new ArrayList<>();
     List<String> unknownKeys = new ArrayList<>();
     List<String> outcomeUnknownKeys = new ArrayList<>();

@@ -78,6 +78,12 @@ public final class WriterRouter {
       if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
         throw ApiException.createOutcomeUnknown(result.idempotencyKey());
       }
+      if (result.status() == SubmitResult.Status.FUTURE_KEY) {
+        throw new ApiException(
+            ApiException.Kind.UNAVAILABLE,
+            "the key %s is dated ahead of the writer's time; repeat the same request"
+                .formatted(result.idempotencyKey()));
+      }
     }
     return results;
   }

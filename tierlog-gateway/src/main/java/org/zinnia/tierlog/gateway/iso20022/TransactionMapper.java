@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
+import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -83,6 +84,12 @@ final class TransactionMapper {
         throw new Rejection(
             Reason.INVALID_FORMAT, "PmtId needs UETR or TxId, by which a retry is recognised");
       }
+      if (DatedKeys.isInFuture(key, context.logTimeMs())) {
+        throw new Rejection(
+            Reason.INVALID_FORMAT,
+            "%s is a UUIDv7 that is dated over %d minutes ahead of the log"
+                .formatted(key, DatedKeys.MAX_CLOCK_SKEW.toMinutes()));
+      }
       // The size depends on the layout, which a retry may change, so this is no rejection.
       Checks.checkArgument(
           Utf8.encodedLength(xml) <= MAX_TRANSACTION_BYTES,
@@ -155,13 +162,15 @@ final class TransactionMapper {
       throws Rejection {
     SettlementTimes times = parsed.getTimes();
     times.checkStarted(Instant.ofEpochMilli(context.logTimeMs()));
-    AccountId payer = parsed.getPayer().resolveAccount(participants);
+    AccountId payer =
+        parsed.getPayer().resolveAccount(context.participants(), participants.currency());
     if (payer.member() != context.member()) {
       throw new Rejection(
           Reason.FORBIDDEN,
           "the paying agent has account " + payer + ", expected one of member " + context.member());
     }
-    AccountId payee = parsed.getPayee().resolveAccount(participants);
+    AccountId payee =
+        parsed.getPayee().resolveAccount(context.participants(), participants.currency());
     Transfer transfer =
         new Transfer(
             payer,

@@ -77,6 +77,19 @@ public final class CheckpointDirectory implements CheckpointSource {
     Files.move(file.path(), Path.of(file.path() + ".invalid"), StandardCopyOption.REPLACE_EXISTING);
   }
 
+  /**
+   * Sets aside the files of terms before {@code logTerm} that are above {@code index}. A recovery
+   * plan has reused their indexes, so they would pass for newer than the file of that index.
+   */
+  void setAsideDiscardedFiles(long logTerm, long index) throws IOException {
+    for (long other : listNumbers(SUFFIX)) {
+      CheckpointFile file = new CheckpointFile(resolvePath(other, SUFFIX));
+      if (other > index && file.readHeader().logTerm() < logTerm) {
+        setAside(file);
+      }
+    }
+  }
+
   @Override
   public CheckpointSource.Page readPage(long offset) throws IOException {
     List<Long> indexes = listNumbers(SUFFIX);
@@ -107,6 +120,7 @@ public final class CheckpointDirectory implements CheckpointSource {
             page.index() == index, "the writer has replaced its checkpoint during the copy");
       }
     }
+    draft.syncFile();
     publishDraft(draft, index);
   }
 

@@ -69,6 +69,10 @@ record CheckpointFile(Path path) {
         path,
         new Encoder().writeFixedBytes(receipt).writeInt(receipt.getLength()).toBytes().toArray(),
         StandardOpenOption.APPEND);
+    syncFile();
+  }
+
+  void syncFile() throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
       channel.force(true);
     }

@@ -39,7 +39,8 @@ public final class DatedKeys {
     return parseTimeMs(key).orElse(Long.MAX_VALUE) < timeMs;
   }
 
-  static boolean isInFuture(String key, long nowMs) {
+  /** Returns whether {@code key} is dated too far ahead of {@code nowMs} to be accepted. */
+  public static boolean isInFuture(String key, long nowMs) {
     return parseTimeMs(key).orElse(Long.MIN_VALUE) > nowMs + MAX_CLOCK_SKEW.toMillis();
   }
 }

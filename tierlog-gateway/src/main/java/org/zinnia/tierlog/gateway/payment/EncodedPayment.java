@@ -15,6 +15,10 @@ record EncodedPayment(
   /** Identifies a pending record of a key prefix. */
   static final String PREFIX_KEY = " prefix";
 
+  SignedKeys.Key toSignedKey() {
+    return new SignedKeys.Key(key, digest, isMessage);
+  }
+
   static EncodedPayment encodeKeyPrefix(String prefix, long timestampMs) {
     return new EncodedPayment(
         PREFIX_KEY, GatewayRecord.encodeKeyPrefix(prefix, timestampMs), Bytes.EMPTY, null, false);

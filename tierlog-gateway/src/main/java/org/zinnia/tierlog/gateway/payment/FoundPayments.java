@@ -17,8 +17,10 @@ public record FoundPayments(
 
   /** {@code isMessage} is as in {@link KeyGap#mayHoldKey}. */
   public boolean isOutcomeUnknown(String key, boolean isMessage) {
-    return !payments.containsKey(key)
-        && (DatedKeys.isDatedBefore(key, cutoffMs)
-            || gap.filter(skipped -> skipped.mayHoldKey(key, isMessage)).isPresent());
+    SavedPayment saved = payments.get(key);
+    return saved != null
+        ? !saved.hasIndex()
+        : DatedKeys.isDatedBefore(key, cutoffMs)
+            || gap.filter(skipped -> skipped.mayHoldKey(key, isMessage)).isPresent();
   }
 }

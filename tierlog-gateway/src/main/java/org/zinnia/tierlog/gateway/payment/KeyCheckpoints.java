@@ -1,10 +1,12 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,10 +41,16 @@ public final class KeyCheckpoints {
 
   private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(1);
 
+  /** A table with a gap is usable, so it waits only this long for the checkpoints' disk. */
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(2);
+
   /** What checkpoints need of the log besides its entries. */
   public interface ReceiptAccess extends LogAccess {
     /** Returns the log's retention period, or empty if it keeps everything. */
     Optional<Duration> findLogRetention();
+
+    /** Returns the latest retention period that the log has had, even if it has ended. */
+    Optional<Duration> findLastLogRetention();
 
     /** Returns the protocol version of the genesis. */
     int getFirstProtocolVersion();
@@ -62,9 +72,12 @@ public final class KeyCheckpoints {
   private final int member;
   private final RocksKeyTable table;
   private final CheckpointDirectory directory;
+  private final PrunedKeyRecovery prunedKeys;
   private final AtomicBoolean isWriting = new AtomicBoolean();
   private volatile OptionalLong lastAttemptNs = OptionalLong.empty();
   private volatile boolean hasFailed;
+  private volatile CompletableFuture<Boolean> search = CompletableFuture.completedFuture(false);
+  private volatile boolean hasSearchFailed;
 
   public KeyCheckpoints(
       ReceiptAccess log, int member, RocksKeyTable table, CheckpointDirectory directory) {
@@ -72,11 +85,21 @@ public final class KeyCheckpoints {
     this.member = member;
     this.table = table;
     this.directory = directory;
+    this.prunedKeys = new PrunedKeyRecovery(log, member, table);
   }
 
-  /** Returns whether the last attempt to write a checkpoint has failed. */
+  /** Returns whether the last attempt to write a checkpoint has failed, or is overdue. */
   public boolean hasFailed() {
     return hasFailed;
+  }
+
+  /** A standby writes no checkpoints, so an earlier failure no longer matters. */
+  void clearFailure() {
+    hasFailed = false;
+  }
+
+  int getFirstProtocolVersion() {
+    return log.getFirstProtocolVersion();
   }
 
   Optional<Duration> findLogRetention() {
@@ -93,7 +116,7 @@ public final class KeyCheckpoints {
    */
   void startIfDue(Function<Bytes, CompletableFuture<SavedPayment>> orderRecord) {
     Optional<Duration> interval =
-        log.findLogRetention()
+        log.findLastLogRetention()
             .map(retention -> retention.dividedBy(CHECKPOINTS_PER_RETENTION))
             .map(normal -> hasFailed ? Collections.min(List.of(normal, MAX_RETRY_DELAY)) : normal);
     boolean isDue =
@@ -106,6 +129,11 @@ public final class KeyCheckpoints {
     if (isDue && isWriting.compareAndSet(false, true)) {
       lastAttemptNs = OptionalLong.of(System.nanoTime());
       Thread.ofPlatform().name("gateway-checkpoint").daemon().start(() -> runAttempt(orderRecord));
+    } else if (isDue && lastAttemptNs.isPresent() && !hasFailed) {
+      hasFailed = true;
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "the next checkpoint of the key table is due, but the previous one has not ended");
     }
   }
 
@@ -143,6 +171,7 @@ public final class KeyCheckpoints {
           orderRecord.apply(GatewayRecord.encodeCheckpoint(digest, log.estimateTimeMs())).join();
       draft.appendReceipt(log.fetchReceipt(saved.id()).join());
       directory.publishDraft(draft, saved.index());
+      directory.setAsideDiscardedFiles(logTerm, saved.index());
       LOGGER.log(
           System.Logger.Level.INFO,
           "checkpointed the key table, with its digest at index " + saved.index());
@@ -158,38 +187,121 @@ public final class KeyCheckpoints {
   Optional<KeyGap> findGap(InstructionId missingId) {
     return log.findHorizonAbove(missingId)
         .join()
-        .map(
-            horizon ->
-                KeyGap.fromHorizon(missingId.stream(), horizon, log.getFirstProtocolVersion()));
+        .map(horizon -> KeyGap.fromHorizon(missingId, horizon));
   }
 
-  /**
-   * Adds the keys of a checkpoint that {@code isUseful} accepts to the table, and returns false if
-   * there is none. It blocks.
-   */
-  boolean tryRestore(Predicate<TableSummary> isUseful, CheckpointSource writer) {
+  /** Returns whether the table now covers {@code missingId}, from any copy of it. It blocks. */
+  boolean tryRestoreRecord(InstructionId missingId, CheckpointSource writer) {
+    Predicate<TableSummary> isUseful = summary -> summary.coversRecord(missingId);
     try {
-      if (tryRestoreOwnFile(isUseful)) {
+      if (prunedKeys.tryRestore(missingId)) {
+        return true;
+      }
+      List<IOException> failures = new ArrayList<>();
+      if (tryRestoreOwnFile(isUseful, missingId, failures)) {
         return true;
       }
       directory.copyFrom(writer);
-      return tryRestoreOwnFile(isUseful);
+      boolean isRestored = tryRestoreOwnFile(isUseful, missingId, failures);
+      if (!isRestored && !failures.isEmpty()) {
+        // The unreadable file may have the record, so it must not be skipped.
+        throw failures.getFirst();
+      }
+      return isRestored;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the checkpoints of the key table: " + e, e);
     }
   }
 
-  private boolean tryRestoreOwnFile(Predicate<TableSummary> isUseful) throws IOException {
+  /**
+   * Returns whether a checkpoint has supplied records of {@code gap}. A directory that fails or
+   * hangs supplies none.
+   */
+  boolean tryReduceGap(KeyGap gap, CheckpointSource writer) {
+    if (!search.isDone()) {
+      return false;
+    }
+    search =
+        CompletableFuture.supplyAsync(
+            () -> searchFile(gap::isReducedBy, writer),
+            task -> Thread.ofPlatform().name("gateway-checkpoint-search").daemon().start(task));
+    try {
+      boolean isReduced =
+          Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(search, SEARCH_TIMEOUT))
+              && tryRestoreOwnFile(gap::isReducedBy, null, new ArrayList<>());
+      hasSearchFailed = false;
+      return isReduced;
+    } catch (ExecutionException | TimeoutException | IOException e) {
+      if (!hasSearchFailed) {
+        LOGGER.log(
+            System.Logger.Level.WARNING, "cannot search the checkpoints for lost keys: " + e);
+      }
+      hasSearchFailed = true;
+      return false;
+    }
+  }
+
+  /** Returns whether a file claims what {@code isUseful} accepts, after copying the writer's. */
+  private boolean searchFile(Predicate<TableSummary> isUseful, CheckpointSource writer) {
+    try {
+      if (!hasFileThatClaims(isUseful)) {
+        directory.copyFrom(writer);
+      }
+      return hasFileThatClaims(isUseful);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private boolean hasFileThatClaims(Predicate<TableSummary> isUseful) throws IOException {
     for (CheckpointFile file : directory.listFiles()) {
-      TableSummary coverage = findVerifiedCoverage(file, isUseful);
-      if (coverage != null) {
-        Bytes digest = readOrderedDigest(file);
-        table.mergeRows(coverage, consumer -> file.readRows(consumer).equals(digest));
-        LOGGER.log(System.Logger.Level.INFO, "restored the keys of " + file.path());
-        return true;
+      try {
+        if (isUseful.test(readCoverage(file))) {
+          return true;
+        }
+      } catch (IOException | InvalidProofException | DecodeException | IllegalArgumentException _) {
+        // Another file may be intact.
       }
     }
     return false;
+  }
+
+  /**
+   * Adds the keys of a checkpoint that {@code isUseful} accepts to the table.
+   *
+   * @param missingId the record for which a checkpoint from before a recovery plan may be used
+   * @param failures takes the error of each unreadable file
+   */
+  private boolean tryRestoreOwnFile(
+      Predicate<TableSummary> isUseful,
+      @Nullable InstructionId missingId,
+      List<IOException> failures)
+      throws IOException {
+    for (CheckpointFile file : directory.listFiles()) {
+      try {
+        TableSummary coverage = findVerifiedCoverage(file, isUseful);
+        if (coverage != null && tryMergeFile(file, coverage, missingId)) {
+          LOGGER.log(System.Logger.Level.INFO, "restored the keys of " + file.path());
+          return true;
+        }
+      } catch (IOException e) {
+        LOGGER.log(System.Logger.Level.WARNING, "cannot read " + file.path() + ": " + e);
+        failures.add(e);
+      }
+    }
+    return false;
+  }
+
+  private boolean tryMergeFile(
+      CheckpointFile file, TableSummary coverage, @Nullable InstructionId missingId)
+      throws IOException {
+    Bytes digest = readOrderedDigest(file);
+    RocksKeyTable.RowSource rows = consumer -> file.readRows(consumer).equals(digest);
+    if (coverage.anchor().orElseThrow().isDiscardedIn(log)) {
+      return missingId != null && prunedKeys.tryRestoreTruncatedTable(missingId, coverage, rows);
+    }
+    table.mergeRows(coverage, rows);
+    return true;
   }
 
   private @Nullable TableSummary findVerifiedCoverage(
@@ -202,8 +314,10 @@ public final class KeyCheckpoints {
       Checks.checkArgument(
           file.readRows(_ -> {}).equals(readOrderedDigest(file)),
           "its content does not have the ordered digest");
+      TableAnchor anchor = coverage.anchor().orElseThrow();
       Checks.checkArgument(
-          TableCheck.isInLog(log, coverage.anchor().orElseThrow()), "it is that of another log");
+          anchor.isDiscardedIn(log) || TableCheck.isInLog(log, anchor),
+          "it is that of another log");
       return coverage;
     } catch (EOFException | InvalidProofException | DecodeException | IllegalArgumentException e) {
       LOGGER.log(System.Logger.Level.WARNING, file.path() + " is invalid: " + e.getMessage());
@@ -211,7 +325,7 @@ public final class KeyCheckpoints {
     } catch (IncompleteTableException _) {
       LOGGER.log(
           System.Logger.Level.WARNING,
-          file.path() + " may be that of a log which a recovery plan has discarded");
+          file.path() + " may be that of a cluster which was formatted again");
     }
     return null;
   }

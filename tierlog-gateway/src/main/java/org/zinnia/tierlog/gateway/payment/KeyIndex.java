@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
@@ -33,6 +32,7 @@ public final class KeyIndex {
   private final CutoffPolicy cutoffs;
   private final Optional<KeyCheckpoints> checkpoints;
   private volatile boolean isUpToDate;
+  private volatile boolean isIncomplete;
 
   /** Since when the table has lacked a record, and this gateway has had no writer to ask. */
   private volatile OptionalLong incompleteSinceNs = OptionalLong.empty();
@@ -91,9 +91,14 @@ public final class KeyIndex {
     return table.findStall();
   }
 
-  /** Returns whether the table has skipped pruned records. */
-  public boolean hasGap() {
-    return table.getGap().isPresent();
+  /** Returns the pruned records that the table has skipped. */
+  public Optional<KeyGap> getGap() {
+    return table.getGap();
+  }
+
+  /** Returns whether the last update has found no copy of a record that the table needs. */
+  public boolean isIncomplete() {
+    return isIncomplete;
   }
 
   /**
@@ -120,6 +125,7 @@ public final class KeyIndex {
   /** Like {@link #updateTable()}, but takes a checkpoint from {@code writer}, and skips nothing. */
   public void updateTable(CheckpointSource writer) {
     incompleteSinceNs = OptionalLong.empty();
+    checkpoints.ifPresent(KeyCheckpoints::clearFailure);
     completeTable(writer);
   }
 
@@ -127,32 +133,35 @@ public final class KeyIndex {
     while (true) {
       try {
         readMissingRecords();
-        Optional<KeyGap> gap = table.getGap();
-        if (gap.isEmpty() || !tryRestore(gap.get()::isFilledBy, writer)) {
+        isIncomplete = false;
+        KeyGap gap = table.getGap().orElse(null);
+        if (gap == null || checkpoints.isEmpty()) {
+          return;
+        }
+        table.setGap(gap.applyFirstVersion(checkpoints.get().getFirstProtocolVersion()));
+        if (!checkpoints.get().tryReduceGap(gap, writer)) {
           return;
         }
       } catch (IncompleteTableException e) {
+        isIncomplete = true;
         InstructionId missingId = e.getMissingId().orElseThrow(() -> e);
-        if (!tryRestore(summary -> summary.coversRecord(missingId), writer)) {
+        if (checkpoints.isEmpty() || !checkpoints.get().tryRestoreRecord(missingId, writer)) {
           throw e;
         }
       }
     }
   }
 
-  private boolean tryRestore(Predicate<TableSummary> isUseful, CheckpointSource writer) {
-    return checkpoints.isPresent() && checkpoints.get().tryRestore(isUseful, writer);
-  }
-
-  private void skipRecords(KeyGap gap) {
+  void skipRecords(KeyGap gap) {
     LOGGER.log(
         Logger.Level.WARNING,
         "skipping pruned records below index "
             + gap.endIndex()
             + ", which no checkpoint covers; an unknown key that they may hold gets outcome_unknown");
-    table.setGap(table.getGap().map(gap::addGap).orElse(gap));
-    gap.endSequences()
-        .forEach((stream, end) -> table.addRows(List.of(), Map.of(stream.intValue(), end)));
+    table.setGap(table.getGap().map(earlier -> earlier.addGap(gap)).orElse(gap));
+    for (KeyGap.SkippedRange range : gap.ranges()) {
+      table.addRows(List.of(), Map.of((int) range.stream(), range.endSequence()));
+    }
   }
 
   /** Starts a checkpoint of the table if one is due, without blocking. Only the writer calls it. */
@@ -192,7 +201,7 @@ public final class KeyIndex {
             nextSequences, next -> next.getValue() != table.getNextSequence(next.getKey()));
     try {
       if (!(isUpToDate && endSequences.isEmpty())
-          && !TableCheck.matchesLog(log, table, nextSequences)) {
+          && (isAnchorDiscardedAndPruned() || !TableCheck.matchesLog(log, table, nextSequences))) {
         LOGGER.log(
             Logger.Level.WARNING, "rebuilding the key table, because the log does not bear it out");
         isUpToDate = false;
@@ -208,6 +217,15 @@ public final class KeyIndex {
       isUpToDate = false;
       throw e;
     }
+  }
+
+  /** No replica can show the record that has taken the identifier of such an anchor. */
+  private boolean isAnchorDiscardedAndPruned() {
+    return table
+        .getAnchor()
+        .filter(anchor -> anchor.isDiscardedIn(log))
+        .flatMap(anchor -> checkpoints.flatMap(own -> own.findGap(anchor.id())))
+        .isPresent();
   }
 
   /** Updates the table after {@code tableUpdate}, unless it is {@link #isUpToDate up to date}. */

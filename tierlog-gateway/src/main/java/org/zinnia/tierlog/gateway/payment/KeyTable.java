@@ -8,8 +8,8 @@ import java.util.OptionalLong;
 /**
  * An index of a prefix of each of the gateway's streams. It has every key of those records, except
  * for {@link DatedKeys} below its cutoff and the keys of its {@link KeyGap}. It is derived from the
- * log, so it may lose any suffix of its updates, or all of them. Any thread may call {@link
- * #findPayments}, and one at a time the other methods.
+ * log, so it may lose the updates after the last {@link #addSignedKeys}, or all of them. Any thread
+ * may call {@link #findPayments}, and one at a time the other methods.
  */
 public interface KeyTable {
   /**
@@ -44,6 +44,9 @@ public interface KeyTable {
 
   /** Atomically stores {@code rows}, in their order, and sets the next sequence of some streams. */
   void addRows(List<Row> rows, Map<Integer, Long> nextSequences);
+
+  /** Returns once {@code bundles} and all earlier updates are durable. */
+  void addSignedKeys(List<SignedKeys> bundles);
 
   /** Removes the dated keys below {@code cutoffMs}, including those that are added later. */
   void raiseCutoff(long cutoffMs);

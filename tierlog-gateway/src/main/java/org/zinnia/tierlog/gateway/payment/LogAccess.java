@@ -8,6 +8,7 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
@@ -61,6 +62,11 @@ public interface LogAccess {
 
   /** Returns the hash of the application's jar as of the latest answer, or null for the ledger. */
   @Nullable Hash findJarSha256();
+
+  /**
+   * Returns the ledger's default currency as of the latest answer, which never changes once set.
+   */
+  @Nullable CurrencyCode findDefaultCurrency();
 
   /** Returns the host's Unix time. */
   long getHostTimeMs();

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.payment;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -18,11 +20,26 @@ public final class MessageCipher {
   private static final String TRANSACTION_TAG = "<CdtTrfTxInf>";
 
   private final AttachmentCipher cipher;
+  private final List<Bytes> publicKeys;
   private final Supplier<Configuration> configuration;
 
   public MessageCipher(List<Bytes> decryptionSecrets, Supplier<Configuration> configuration) {
     this.cipher = new AttachmentCipher(decryptionSecrets);
+    this.publicKeys =
+        decryptionSecrets.stream()
+            .map(secret -> new NativeEd25519Scheme().createSigner(secret).getPublicKey())
+            .toList();
     this.configuration = configuration;
+  }
+
+  /** Returns an error unless it can decrypt the messages that are now sent to {@code member}. */
+  public Optional<String> findMissingKey(int member) {
+    return Collections.disjoint(
+            publicKeys, configuration.get().getMember(member).listRecipientKeys())
+        ? Optional.of(
+            "no key decrypts the messages to member %d: copy its current decryption.key into the directory of --key, and restart"
+                .formatted(member))
+        : Optional.empty();
   }
 
   /** Returns the number of the configuration for whose keys it now encrypts. */

@@ -81,6 +81,11 @@ final class MonitoredKeyTable implements KeyTable {
   }
 
   @Override
+  public void addSignedKeys(List<SignedKeys> bundles) {
+    runTimed(() -> table.addSignedKeys(bundles));
+  }
+
+  @Override
   public void raiseCutoff(long cutoffMs) {
     runTimed(() -> table.raiseCutoff(cutoffMs));
   }

@@ -56,6 +56,22 @@ public record Payment(
         .toBytes();
   }
 
+  /**
+   * Returns the other spelling of a payment in {@code defaultCurrency}: with it if this one omits
+   * it, and the reverse. Any other payment has only one.
+   */
+  Payment toggleDefaultCurrency(@Nullable CurrencyCode defaultCurrency) {
+    if (currency != null && !currency.equals(defaultCurrency)) {
+      return this;
+    }
+    return new Payment(
+        idempotencyKey,
+        transfer,
+        currency == null ? defaultCurrency : null,
+        messageDigest,
+        rejectionId);
+  }
+
   public boolean isEncrypted() {
     return messageDigest != null;
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.Checks;
@@ -150,8 +151,9 @@ public final class PaymentWriter {
     Hash jarSha256 = log.findJarSha256();
     List<CompletableFuture<SubmitResult>> results = new ArrayList<>(prepared.payments.size());
     for (int i = 0; i < prepared.payments.size(); i++) {
-      boolean matchesApplication = prepared.records.get(i).matchesApplication(jarSha256);
-      results.add(submitPayment(prepared.payments.get(i), matchesApplication, tableRows, nowMs));
+      results.add(
+          submitPayment(
+              prepared.records.get(i), prepared.payments.get(i), jarSha256, tableRows, nowMs));
     }
     if (wasIdle || unsentBytes >= SEND_THRESHOLD_BYTES) {
       sendPayments();
@@ -187,14 +189,35 @@ public final class PaymentWriter {
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
+    List<SignedKeys> bundleKeys = new ArrayList<>();
+    List<Runnable> sends = new ArrayList<>();
     while (!unsentPayments.isEmpty() && !termination.isDone()) {
       StreamState state =
           Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
       int maxCount = streams.window() - state.inFlightCount;
       if (maxCount == 0) {
-        return;
+        break;
       }
-      sendBundle(state, pollBundle(maxCount));
+      List<PendingPayment> payments = pollBundle(maxCount);
+      long firstSequence = state.getNextSequence();
+      state.inFlightCount += payments.size();
+      bundleKeys.add(
+          new SignedKeys(
+              generation,
+              state.stream,
+              firstSequence,
+              payments.stream().map(pending -> pending.payment().toSignedKey()).toList()));
+      sends.add(() -> sendBundle(state, firstSequence, payments));
+    }
+    if (sends.isEmpty()) {
+      return;
+    }
+    try {
+      // The log may order and prune a signed bundle while every gateway is down.
+      table.addSignedKeys(bundleKeys);
+      sends.forEach(Runnable::run);
+    } catch (RuntimeException e) {
+      fail(e);
     }
   }
 
@@ -276,20 +299,15 @@ public final class PaymentWriter {
   }
 
   private CompletableFuture<SubmitResult> submitPayment(
+      KeyedRecord keyed,
       EncodedPayment payment,
-      boolean matchesApplication,
+      @Nullable Hash jarSha256,
       Map<String, SavedPayment> tableRows,
       long nowMs) {
     String key = payment.key();
-    Bytes digest = payment.digest();
     // A conflict also waits for the earlier payment, which a crash could still discard.
     Function<SavedPayment, SubmitResult> toResult =
-        earlier ->
-            new SubmitResult(
-                key,
-                digest.equals(earlier.digest()) ? Status.REPLAYED : Status.CONFLICT,
-                earlier.id(),
-                earlier.index());
+        createRetryCheck(key, payment.digest(), keyed, tableRows);
     // A rejection forbids only later payments, so it does not exclude one in the gap.
     return findPaymentIn(key, tableRows, toResult)
         .or(
@@ -299,13 +317,36 @@ public final class PaymentWriter {
                     .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
         .or(
             () ->
-                findRefusal(payment, matchesApplication, nowMs)
+                findRefusal(payment, keyed.matchesApplication(jarSha256), nowMs)
                     .map(CompletableFuture::completedFuture))
         .orElseGet(
             () ->
                 enqueuePayment(payment)
                     .thenApply(
                         saved -> new SubmitResult(key, Status.SAVED, saved.id(), saved.index())));
+  }
+
+  /** The result holds only digests, since an abandoned retry may wait for as long as a stall. */
+  private Function<SavedPayment, SubmitResult> createRetryCheck(
+      String key, Bytes digest, KeyedRecord keyed, Map<String, SavedPayment> tableRows) {
+    SavedPayment stored = tableRows.get(key);
+    PendingPayment pending = pendingPayments.get(key);
+    boolean hasOtherDigest =
+        (stored != null && !stored.digest().equals(digest))
+            || (pending != null && !pending.payment().digest().equals(digest));
+    Bytes equivalentDigest =
+        hasOtherDigest && keyed instanceof Payment payment
+            ? payment.toggleDefaultCurrency(log.findDefaultCurrency()).computeDigest()
+            : digest;
+    return earlier -> {
+      if (!earlier.hasIndex()) {
+        return SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN);
+      }
+      boolean isRetry =
+          earlier.digest().equals(digest) || earlier.digest().equals(equivalentDigest);
+      return new SubmitResult(
+          key, isRetry ? Status.REPLAYED : Status.CONFLICT, earlier.id(), earlier.index());
+    };
   }
 
   /** The cutoff is read after the key's look-up, so it covers any row that the look-up missed. */
@@ -318,7 +359,7 @@ public final class PaymentWriter {
     if (!matchesApplication) {
       return Optional.of(SubmitResult.createRefusal(key, Status.WRONG_APPLICATION));
     }
-    return !payment.isMessage() && DatedKeys.isInFuture(key, nowMs)
+    return DatedKeys.isInFuture(key, nowMs)
         ? Optional.of(SubmitResult.createRefusal(key, Status.FUTURE_KEY))
         : Optional.empty();
   }
@@ -376,13 +417,15 @@ public final class PaymentWriter {
     return payments;
   }
 
-  private void sendBundle(StreamState state, List<PendingPayment> payments) {
+  private void sendBundle(StreamState state, long firstSequence, List<PendingPayment> payments) {
+    if (termination.isDone()) {
+      return;
+    }
     CompletableFuture<List<LogEntry>> entries =
         log.submitBundle(
-            streams.createId(state.stream, state.getNextSequence()),
+            streams.createId(state.stream, firstSequence),
             payments.stream().map(pending -> pending.payment().instruction()).toList(),
             generation);
-    state.inFlightCount += payments.size();
     state.sentBundles.add(new SentBundle(payments, entries));
     var _ = entries.whenCompleteAsync((_, _) -> recordResults(state), executor);
   }

@@ -34,7 +34,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
- * A {@link KeyTable} in one column family of RocksDB, without syncs.
+ * A {@link KeyTable} in one column family of RocksDB.
  *
  * <p>RocksDB can open an inconsistently copied directory without an error, and with the writes of a
  * whole file missing. So each write increments a counter by a merge, and states the expected total
@@ -59,6 +59,12 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     boolean tryReadRows(Consumer<CheckpointFile.Row> consumer) throws IOException;
   }
 
+  /** Reads another table, as often as it needs. */
+  @FunctionalInterface
+  interface TableReader {
+    boolean tryReadTable(TableSummary summary, RowSource rows) throws IOException;
+  }
+
   private final Path directory;
   private final int member;
   private final String owner;
@@ -70,6 +76,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
   private final ReadWriteLock handleLock = new ReentrantReadWriteLock();
 
   private final Map<Long, Long> nextSequences = new TreeMap<>();
+  private final SignedKeyRows signedKeys = new SignedKeyRows();
   private Optional<TableAnchor> anchor = Optional.empty();
   private Optional<LegacyTable> legacyTable = Optional.empty();
   private volatile Optional<KeyGap> gap = Optional.empty();
@@ -90,6 +97,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     }
     try {
       loadSummaries();
+      signedKeys.loadBundles(database);
     } catch (RocksDBException | RuntimeException e) {
       close();
       throw e;
@@ -104,7 +112,10 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
    */
   public static RocksKeyTable open(Path directory, Hash clusterId, int member) throws IOException {
     Files.createDirectories(directory);
-    String owner = "cluster " + clusterId.toHex() + ", member " + member;
+    return open(directory, "cluster " + clusterId.toHex() + ", member " + member, member);
+  }
+
+  private static RocksKeyTable open(Path directory, String owner, int member) throws IOException {
     try {
       try {
         return new RocksKeyTable(directory, member, owner);
@@ -197,10 +208,48 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
           batch.put(RowCodec.encodeDatedKey(row.key(), timeMs.getAsLong()), value);
         }
       }
-      sequences.forEach((stream, next) -> nextSequences.put((long) stream, next));
+      for (var next : sequences.entrySet()) {
+        nextSequences.put((long) next.getKey(), next.getValue());
+        signedKeys.removeBundles(batch, next.getKey(), next.getValue());
+      }
       writeWithSummary(batch);
     } catch (RocksDBException e) {
       throw TableDamage.reportFailure(directory, e);
+    }
+  }
+
+  @Override
+  public void addSignedKeys(List<SignedKeys> bundles) {
+    try (WriteBatch batch = new WriteBatch()) {
+      for (SignedKeys bundle : bundles) {
+        signedKeys.addBundle(batch, bundle);
+      }
+      writeWithSummary(batch);
+      database.syncWal();
+    } catch (RocksDBException e) {
+      throw TableDamage.reportFailure(directory, e);
+    }
+  }
+
+  /** Returns the signed bundles of {@code stream} that the table does not cover, by sequence. */
+  List<SignedKeys> listSignedKeys(int stream) {
+    return signedKeys.listBundles(stream);
+  }
+
+  /** Returns the result of {@code reader} for the table before {@link #clearTable}, or false. */
+  boolean readPreviousTable(TableReader reader) throws IOException {
+    if (!Files.exists(directory.resolve(PREVIOUS_DIRECTORY))) {
+      return false;
+    }
+    try (RocksKeyTable previous = open(directory.resolve(PREVIOUS_DIRECTORY), owner, member)) {
+      return reader.tryReadTable(
+          previous.createSummary(),
+          consumer ->
+              previous.readSnapshot(
+                  (_, rows) -> {
+                    rows.forEachRemaining(consumer);
+                    return true;
+                  }));
     }
   }
 
@@ -227,7 +276,13 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     anchor = Optional.empty();
     gap = Optional.empty();
     cutoffMs = 0;
-    deleteRows(RowCodec.FIRST_ROW_KEY, RowCodec.SUMMARY_KEY);
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.deleteRange(RowCodec.FIRST_ROW_KEY, RowCodec.SUMMARY_KEY);
+      signedKeys.removeAllBundles(batch);
+      writeWithSummary(batch);
+    } catch (RocksDBException e) {
+      throw TableDamage.reportFailure(directory, e);
+    }
   }
 
   @Override

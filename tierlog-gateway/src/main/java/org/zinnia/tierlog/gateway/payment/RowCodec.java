@@ -21,6 +21,7 @@ final class RowCodec {
 
   private static final byte DATED_SECTION = 2;
   private static final byte METADATA_SECTION = 3;
+  private static final byte SIGNED_SECTION = 4;
   private static final int DATED_PREFIX_BYTES = 1 + Short.BYTES + Integer.BYTES;
   private static final int VALUE_HEADER_BYTES = Short.BYTES + 2 * Long.BYTES;
 
@@ -31,7 +32,19 @@ final class RowCodec {
 
   static final byte[] WRITE_COUNT_KEY = {METADATA_SECTION, 1};
 
+  static final byte[] FIRST_SIGNED_KEY = {SIGNED_SECTION};
+
   private RowCodec() {}
+
+  static byte[] encodeSignedKey(SignedKeys bundle) {
+    return ByteBuffer.allocate(1 + Short.BYTES + 3 * Long.BYTES)
+        .put(SIGNED_SECTION)
+        .putShort((short) bundle.stream())
+        .putLong(bundle.firstSequence())
+        .putLong(bundle.generation().logTerm())
+        .putLong(bundle.generation().number())
+        .array();
+  }
 
   static byte[] encodeUndatedKey(String key) {
     return appendDigest(new byte[] {UNDATED_SECTION}, key);

@@ -34,6 +34,14 @@ public record TableAnchor(
     return fromEntry(entry, log.getCertifiedTimeMs(), verifiedTerm);
   }
 
+  /**
+   * Returns an anchor for a record of which only the identifier is known, and that it is below
+   * {@code endIndex}.
+   */
+  static TableAnchor forPrunedRecord(LogAccess log, InstructionId id, long endIndex) {
+    return new TableAnchor(id, endIndex - 1, Hash.ZERO, log.getCertifiedTimeMs(), log.getLogTerm());
+  }
+
   static void checkTerm(LogAccess log, long verifiedTerm) {
     Checks.checkState(log.getLogTerm() == verifiedTerm, "a recovery plan has resumed the log");
   }
@@ -45,6 +53,15 @@ public record TableAnchor(
         Hash.decode(decoder),
         decoder.readLong(),
         decoder.readLong());
+  }
+
+  boolean hasInstructionHash() {
+    return !instructionHash.equals(Hash.ZERO);
+  }
+
+  /** Returns whether a recovery plan has given up the record's index. */
+  boolean isDiscardedIn(LogAccess log) {
+    return logTerm != UNKNOWN_TERM && index >= log.getTermEndIndex(logTerm);
   }
 
   boolean matchesEntry(LogEntry entry) {

@@ -28,12 +28,15 @@ final class TableCheck {
   }
 
   static boolean isInLog(LogAccess log, TableAnchor anchor) {
+    if (!anchor.hasInstructionHash()) {
+      return !anchor.isDiscardedIn(log) && !wasLogShorter(log, anchor);
+    }
     Optional<LogEntry> entry = log.findEntry(anchor.id()).join();
     if (entry.isPresent()) {
       return anchor.matchesEntry(entry.get());
     }
     if (anchor.logTerm() == TableAnchor.UNKNOWN_TERM
-        || anchor.index() >= log.getTermEndIndex(anchor.logTerm())
+        || anchor.isDiscardedIn(log)
         || wasLogShorter(log, anchor)) {
       throw IncompleteTableException.forLostAnchor(anchor);
     }

@@ -116,14 +116,15 @@ final class LocalWriter implements PaymentStore {
   }
 
   /**
-   * Saves the pending payments, unless the writer has failed or its disk hangs. The result
-   * completes when the key table is unused.
+   * Saves the pending payments, unless the writer has failed or is replaced, or its disk hangs. The
+   * result completes when the key table is unused.
    */
-  CompletableFuture<Void> stopWriter() {
+  CompletableFuture<Void> stopWriter(boolean isReplaced) {
     thread.execute(writer::stopAfterDrain);
     RuntimeException stopped = new IllegalStateException("the writer has stopped");
     try {
-      Duration timeout = keyIndex.findStall().isPresent() ? Duration.ZERO : DRAIN_TIMEOUT;
+      Duration timeout =
+          isReplaced || keyIndex.findStall().isPresent() ? Duration.ZERO : DRAIN_TIMEOUT;
       getTermination().get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException | InterruptedException _) {
       LOGGER.log(

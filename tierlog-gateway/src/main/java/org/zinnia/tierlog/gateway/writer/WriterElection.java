@@ -21,6 +21,7 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
 import org.zinnia.tierlog.gateway.payment.KeyTableException;
 import org.zinnia.tierlog.gateway.payment.LogAccess;
@@ -230,14 +231,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           currentWriter.complete(new Writer(generation, remote));
         }
 
-        boolean hasAllKeys =
-            nextTableUpdateNs != firstUpdateNs
-                && tableUpdate.isDone()
-                && keys.isUpToDate()
-                && !keys.hasGap();
-        if (hasAllKeys
+        boolean isTableCurrent =
+            nextTableUpdateNs != firstUpdateNs && tableUpdate.isDone() && keys.isUpToDate();
+        if (isTableCurrent
             && firstAnswer.isDone()
-            && firstAnswer.join().gap().isPresent()
+            && firstAnswer.join().gap().filter(this::hasMoreKeysThan).isPresent()
             && findFailure().isEmpty()) {
           LOGGER.log(
               Logger.Level.WARNING,
@@ -258,6 +256,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       clearWriter();
     }
     return hasReachedWriter;
+  }
+
+  /** Two gateways that each lack keys first merge them by a checkpoint, and so never alternate. */
+  private boolean hasMoreKeysThan(KeyGap writerGap) {
+    return keys.getGap().map(own -> own.isProperSubsetOf(writerGap)).orElse(true);
   }
 
   /** Probes that take longer let two gateways' views differ by as much more. */
@@ -303,6 +306,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
             Math.max(1, identity.getConfiguration().computeEffectiveParameters().bundleLingerMs()));
     long startNs = System.nanoTime();
     LocalWriter writer = new LocalWriter(keys, generation, tableUpdate, linger);
+    CompletableFuture<Long> successor = new CompletableFuture<>();
     try {
       writerEnd = new CompletableFuture<>();
       LOGGER.log(
@@ -311,7 +315,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       store.complete(writer);
       currentWriter.complete(new Writer(generation.number(), writer));
       CompletableFuture<Object> generationEnd =
-          CompletableFuture.anyOf(termination, writer.getTermination());
+          CompletableFuture.anyOf(termination, writer.getTermination(), successor);
 
       while (!generationEnd.isDone()) {
         if (keys.isRenewalDue(startNs)) {
@@ -327,7 +331,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
                 .thenAccept(
                     number -> {
                       if (number > generation.number()) {
-                        generationEnd.complete(number);
+                        successor.complete(number);
                       }
                     });
 
@@ -335,7 +339,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       }
       generationEnd.join();
     } finally {
-      tableUpdate = writer.stopWriter();
+      tableUpdate = writer.stopWriter(/* isReplaced= */ successor.isDone());
       clearWriter();
       writerEnd.complete(null);
       earliestCandidacyNs =

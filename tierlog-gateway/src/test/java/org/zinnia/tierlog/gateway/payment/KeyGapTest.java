@@ -3,11 +3,12 @@ package org.zinnia.tierlog.gateway.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSortedMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.codec.Encoder;
 
 class KeyGapTest {
   private static final String PREFIX = "01234567-89ab-";
@@ -27,12 +28,12 @@ class KeyGapTest {
   }
 
   @Test
-  void mayHoldAKeyOfAnyDateIfTheLogStartedBeforeVersionFour() {
-    PrunedHistoryException horizon = new PrunedHistoryException("index 0", 100);
+  void mayHoldAKeyOfAnyDateIfTheLogStartedBeforeVersionFive() {
     String key = Payments.createDatedKey(DatedKeys.MAX_TIME_MS, 1);
 
-    assertThat(KeyGap.fromHorizon(256, horizon, 3).mayHoldKey(key, false)).isTrue();
-    assertThat(KeyGap.fromHorizon(256, horizon, 4).mayHoldKey(key, false)).isFalse();
+    assertThat(GAP.applyFirstVersion(3).mayHoldKey(key, false)).isTrue();
+    assertThat(GAP.applyFirstVersion(4).mayHoldKey(key, false)).isTrue();
+    assertThat(GAP.applyFirstVersion(5).mayHoldKey(key, false)).isFalse();
   }
 
   @Test
@@ -46,11 +47,23 @@ class KeyGapTest {
   void onlyATableThatHasReadEverySkippedRecordFillsIt() {
     TableSummary skipping = createSummary(50, GAP);
 
-    assertThat(KeyGap.mergeTables(skipping, createSummary(9, null))).contains(GAP);
-    assertThat(KeyGap.mergeTables(createSummary(9, null), skipping)).contains(GAP);
+    KeyGap lastRecord =
+        new KeyGap(List.of(new KeyGap.SkippedRange(256, 9, 10, 100, 5000)), GAP.prefixesByIndex());
+
+    assertThat(KeyGap.mergeTables(skipping, createSummary(9, null))).contains(lastRecord);
+    assertThat(KeyGap.mergeTables(createSummary(9, null), skipping)).contains(lastRecord);
     assertThat(KeyGap.mergeTables(skipping, skipping)).contains(GAP);
     assertThat(KeyGap.mergeTables(skipping, createSummary(10, null))).isEmpty();
     assertThat(KeyGap.mergeTables(createSummary(10, null), skipping)).isEmpty();
+  }
+
+  @Test
+  void readsTheEncodingOfRelease040() {
+    Encoder encoder = new Encoder().writeLong(100).writeLong(5000);
+    encoder.writeInt(1).writeLong(256).writeLong(10);
+    encoder.writeInt(1).writeLong(120).writeString(PREFIX);
+
+    assertThat(Decoder.decodeAll(encoder.toBytes(), KeyGap::decode)).isEqualTo(GAP);
   }
 
   private static TableSummary createSummary(long nextSequence, KeyGap gap) {

@@ -69,6 +69,10 @@ final class MemoryKeyTable implements KeyTable {
         });
   }
 
+  /** A {@link KeyIndex} reads them only from a {@link RocksKeyTable}. */
+  @Override
+  public void addSignedKeys(List<SignedKeys> bundles) {}
+
   @Override
   public void raiseCutoff(long cutoffMs) {
     applyUpdate(

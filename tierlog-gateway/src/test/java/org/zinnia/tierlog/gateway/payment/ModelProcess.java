@@ -13,13 +13,14 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
  * One gateway process on a {@link ModelLog}, without threads. While it starts, each of its bundles
  * is decided before {@link #submitBundle} returns; afterwards the test decides when.
  */
-final class ModelProcess implements LogAccess {
+class ModelProcess implements LogAccess {
   /** Ends the start of a process that has been killed. */
   static final class KilledException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -231,6 +232,11 @@ final class ModelProcess implements LogAccess {
   @Override
   public long estimateTimeMs() {
     return log.timeMs + clockErrorMs;
+  }
+
+  @Override
+  public CurrencyCode findDefaultCurrency() {
+    return CurrencyCode.parse("EUR");
   }
 
   @Override

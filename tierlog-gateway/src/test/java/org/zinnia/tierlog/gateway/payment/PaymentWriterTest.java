@@ -13,10 +13,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.payment.SubmitResult.Status;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 
 class PaymentWriterTest {
   private static final int STREAM = 256;
@@ -42,6 +44,33 @@ class PaymentWriterTest {
         .extracting(result -> result.join().status())
         .containsExactly(Status.SAVED, Status.REPLAYED, Status.CONFLICT);
     assertThat(results).extracting(result -> result.join().index()).containsOnly(1L);
+  }
+
+  /** Bug 1012. */
+  @ParameterizedTest
+  @CsvSource({
+    ", EUR, REPLAYED",
+    "EUR, , REPLAYED",
+    ", USD, CONFLICT",
+    "USD, , CONFLICT",
+    "USD, EUR, CONFLICT"
+  })
+  void aRetryMayNameOrOmitTheDefaultCurrency(
+      String firstCurrency, String retryCurrency, Status expectedStatus) {
+    List<Payment> payments =
+        Stream.of(firstCurrency, retryCurrency)
+            .map(code -> code == null ? null : CurrencyCode.parse(code))
+            .map(
+                currency ->
+                    new Payment("a", createPayment("a", 1).transfer(), currency, null, null))
+            .toList();
+
+    var whilePending = first.trySubmit(payments).orElseThrow().getLast();
+    first.drainSubmissions();
+    var afterSaving = first.trySubmit(payments).orElseThrow().getLast();
+
+    assertThat(List.of(whilePending.join().status(), afterSaving.join().status()))
+        .containsOnly(expectedStatus);
   }
 
   @ParameterizedTest

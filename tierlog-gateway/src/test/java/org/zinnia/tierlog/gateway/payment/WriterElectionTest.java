@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -44,6 +45,11 @@ class WriterElectionTest {
   private final ModelLog log = new ModelLog();
   private final List<ModelGateway> runningGateways = new ArrayList<>();
   private boolean isFirstGenerationStale;
+
+  /** Whether the gateways' bundles and proofs of freshness get no answer. */
+  private volatile boolean isLogStalled;
+
+  private final CompletableFuture<?> stalledCall = new CompletableFuture<>();
   private FakeCluster cluster;
   private ClientContext context;
 
@@ -55,6 +61,7 @@ class WriterElectionTest {
 
   @AfterEach
   void stopCluster() throws Exception {
+    stalledCall.cancel(false);
     List.copyOf(runningGateways).reversed().forEach(ModelGateway::stopGateway);
     context.close();
     cluster.close();
@@ -136,6 +143,25 @@ class WriterElectionTest {
     }
     assertThat(getGeneration()).isEqualTo(3);
     first.waitForGeneration(3);
+  }
+
+  /** Bug 1082. */
+  @Test
+  void aReplacedWriterDoesNotWaitForItsRevokedPayments() throws Exception {
+    ModelGateway first = new ModelGateway();
+    PaymentStore store = first.election.getWriter().get().store();
+    isLogStalled = true;
+    CompletableFuture<?> call = store.submitPayments(List.of(Payments.createPayment("a", 1)));
+
+    synchronized (log) {
+      new ModelProcess(log, new MemoryKeyTable(), new Random(1))
+          .start(StreamSet.createWritable(ModelLog.MEMBER), Duration.ofHours(1));
+    }
+
+    // The maintenance interval is 2 s, and the timeout of a drain 10 s.
+    assertThat(call)
+        .failsWithin(Duration.ofSeconds(9))
+        .withThrowableOfType(ExecutionException.class);
   }
 
   /**
@@ -288,6 +314,9 @@ class WriterElectionTest {
         (_, method, arguments) -> {
           if (method.getName().equals("getNextSequences") && isStale.getAndSet(false)) {
             return CompletableFuture.completedFuture(List.of(0L));
+          }
+          if (isLogStalled && List.of("submitBundle", "refreshFloor").contains(method.getName())) {
+            return stalledCall;
           }
           synchronized (log) {
             return method.invoke(process, arguments);

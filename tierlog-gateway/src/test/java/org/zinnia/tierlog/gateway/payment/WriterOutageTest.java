@@ -1,14 +1,17 @@
 package org.zinnia.tierlog.gateway.payment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.gateway.api.LogTermGuard;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Bug 170: after a recovery plan, a writer's old bundle paid a key for the second time. */
@@ -75,6 +78,34 @@ class WriterOutageTest {
         .allSatisfy(result -> assertThat(result).isCompleted());
     assertThat(log.listPaidKeys()).containsExactly("ordered", "signed", "unsigned");
     assertThat(first.writer.getTermination()).isNotDone();
+  }
+
+  /** Bugs 225 and 1024. */
+  @Test
+  void confirmsNoDroppedPaymentAfterAPauseThroughAPlan() {
+    LogTermGuard guard =
+        new LogTermGuard(
+            first::getLogTerm,
+            () -> {
+              first.knownLogTerm = null;
+              return first.refreshFloor();
+            },
+            first::getHostTimeMs,
+            Duration.ofMinutes(5));
+    Supplier<SubmitResult> request =
+        () -> {
+          CompletableFuture<SubmitResult> result = submitPayment(first, "dropped");
+          first.resendBundles();
+          Runnable delayedReceipts = first.delayResults();
+          first.knownLogTerm = log.term;
+          log.truncateLog(1);
+          log.skipTime(60_000);
+          log.orderForeignInstruction(STREAMS.createId(256, 2), Bytes.EMPTY);
+          delayedReceipts.run();
+          return result.resultNow();
+        };
+
+    assertThatThrownBy(() -> guard.runInOneTerm(request)).hasMessageContaining("recovery plan");
   }
 
   /**

@@ -47,6 +47,9 @@ public final class ProtocolVersion {
   /** The first version in which a reply attests a lock, and so may precede the commit. */
   public static final int LOCK_REPLIES = 4;
 
+  /** The first version whose gateways refuse a pacs.008 with a key that is dated ahead. */
+  public static final int MESSAGE_KEY_DATES = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 
