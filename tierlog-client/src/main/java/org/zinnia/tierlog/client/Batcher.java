@@ -126,6 +126,10 @@ final class Batcher {
     streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
   }
 
+  synchronized List<Integer> listStreams() {
+    return List.copyOf(streams.keySet());
+  }
+
   private Parameters getParameters() {
     return cluster.getConfiguration().computeEffectiveParameters();
   }
@@ -253,7 +257,7 @@ final class Batcher {
     Draft draft = stream.openRetryDraft;
     if (draft == null || !draft.canAppend(token, term, instruction, getBundleLimitBytes())) {
       sealRetryDraft(stream);
-      draft = new Draft(token, term, null);
+      draft = new Draft(token, term);
       stream.openRetryDraft = draft;
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
@@ -367,11 +371,12 @@ final class Batcher {
     if (draft == null
         || !draft.canAppend(token, held.term, held.instruction, getBundleLimitBytes())) {
       sealOpenDraft(stream);
-      draft = new Draft(token, held.term, held.origin);
+      draft = new Draft(token, held.term);
       stream.openDraft = draft;
       cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
+    draft.origins.add(held.origin);
     draft.hasRecordedToken |= held.isPrepared;
   }
 
@@ -416,7 +421,7 @@ final class Batcher {
     int chargedBytes = draft.chargedBytes;
     long firstSequence = draft.firstToken.id().sequence();
     boolean hasRecordedToken = draft.hasRecordedToken;
-    IdentifierOrigin origin = draft.origin;
+    List<IdentifierOrigin> origins = draft.origins;
     stream.unresolvedBundleCount++;
     stream.queuedBundleCount++;
     queuedBytes += chargedBytes;
@@ -447,8 +452,8 @@ final class Batcher {
           }
 
           @Override
-          public boolean isWithinRetention() {
-            return origin != null && origin.isWithinRetention(cluster);
+          public boolean isWithinRetention(int position) {
+            return !origins.isEmpty() && origins.get(position).isWithinRetention(cluster);
           }
         };
     cluster

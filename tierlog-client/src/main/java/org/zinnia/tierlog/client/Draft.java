@@ -3,7 +3,6 @@ package org.zinnia.tierlog.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
 /** Instructions with consecutive identifiers that are not yet signed. */
@@ -28,11 +27,10 @@ final class Draft {
   /** Whether another client may have one of the retry tokens, and see it lose a conflict. */
   boolean hasRecordedToken;
 
-  /** That of the first and thus oldest identifier, or null for a retry, whose age is unknown. */
-  final @Nullable IdentifierOrigin origin;
+  /** One for each instruction, or none for retries, whose age is unknown. */
+  final List<IdentifierOrigin> origins = new ArrayList<>();
 
-  Draft(RetryToken firstToken, long term, @Nullable IdentifierOrigin origin) {
-    this.origin = origin;
+  Draft(RetryToken firstToken, long term) {
     this.term = term;
     this.firstToken = firstToken;
   }

@@ -151,7 +151,7 @@ final class LookUpResolver {
       PendingBundle bundle, InstructionId id, Throwable error) {
     PrunedHistoryException pruned =
         PrunedHistoryException.findIn(error).orElseThrow(() -> new CompletionException(error));
-    return bundle.isWithinRetention()
+    return bundle.hasNewInstruction()
         ? askAllVoters(bundle, id)
         : CompletableFuture.completedFuture(failPruned(bundle, id, pruned));
   }
@@ -198,9 +198,7 @@ final class LookUpResolver {
       PendingBundle bundle, InstructionId id, List<PrunedHistoryException> claims) {
     PrunedHistoryException lowest =
         Collections.min(claims, Comparator.comparingLong(PrunedHistoryException::getFirstSequence));
-    if (bundle.isWithinRetention()) {
-      bundle.resolvePrunedConflicts(lowest.getFirstSequence());
-    }
+    bundle.resolvePrunedConflicts(lowest.getFirstSequence());
     return failPruned(bundle, id, lowest);
   }
 

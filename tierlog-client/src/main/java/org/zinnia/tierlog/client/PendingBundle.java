@@ -37,8 +37,8 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       return false;
     }
 
-    /** Returns whether the retry tokens are too new for a correct replica to have pruned them. */
-    default boolean isWithinRetention() {
+    /** Returns whether an instruction is too new for a correct replica to have pruned it. */
+    default boolean isWithinRetention(int position) {
       return false;
     }
   }
@@ -231,18 +231,24 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     receipts.subList(0, count).forEach(receipt -> receipt.completeExceptionally(error));
   }
 
-  boolean isWithinRetention() {
-    return owner.isWithinRetention();
+  /** Returns whether the last and thus newest instruction is too new to be pruned. */
+  boolean hasNewInstruction() {
+    return owner.isWithinRetention(receipts.size() - 1);
   }
 
-  /** Takes the proof that pruned instructions of other writers precede {@code endSequence}. */
+  /**
+   * Takes the proof that a correct replica has pruned the identifiers below {@code endSequence}.
+   * Each instruction that is too new for that has lost its identifier to another writer.
+   */
   void resolvePrunedConflicts(long endSequence) {
     for (int position = unresolved.nextSetBit(0);
         position >= 0 && header.firstSequence() + position < endSequence;
         position = unresolved.nextSetBit(position + 1)) {
-      markResolved(position, /* isConflict= */ true);
-      InstructionId id = new InstructionId(header.stream(), header.firstSequence() + position);
-      receipts.get(position).completeExceptionally(new ConflictException(id));
+      if (owner.isWithinRetention(position)) {
+        markResolved(position, /* isConflict= */ true);
+        InstructionId id = new InstructionId(header.stream(), header.firstSequence() + position);
+        receipts.get(position).completeExceptionally(new ConflictException(id));
+      }
     }
   }
 

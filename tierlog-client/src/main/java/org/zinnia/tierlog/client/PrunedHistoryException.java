@@ -7,8 +7,9 @@ import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /**
  * The operation needs history that is proven to be below the retention horizon. For a retry, the
- * identifier was used and this attempt has had no effect. The earlier instruction is most likely
- * this one, so do not submit it again.
+ * identifier was used and this attempt has had no effect. The earlier instruction may be this one,
+ * so do not submit it again. An instruction that is too new for that gets a {@link
+ * ConflictException} instead.
  */
 public final class PrunedHistoryException extends TierlogException {
   private static final long serialVersionUID = 1;

@@ -61,13 +61,13 @@ public final class TierlogClient implements AutoCloseable {
   private final Submitters submitters;
   private final GenerationGate generations;
   private final Batcher batcher;
+  private final SequenceRefresher sequences;
   private final Set<LogFollower> followers = ConcurrentHashMap.newKeySet();
   private final Set<GovernanceSubmitter> governanceSubmitters = ConcurrentHashMap.newKeySet();
   private final long readTimeoutMs;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   private List<Integer> streams = List.of();
-  private boolean isResuming;
 
   TierlogClient(
       ClientContext context, ClusterAccess cluster, long maxBufferedBytes, long readTimeoutMs) {
@@ -84,6 +84,7 @@ public final class TierlogClient implements AutoCloseable {
             submitters::sendBundle,
             submitters::sendRetry,
             this::onConflict);
+    this.sequences = new SequenceRefresher(cluster, reader, batcher);
   }
 
   /** {@code streamSelector} runs once the client knows the latest configuration. */
@@ -99,8 +100,9 @@ public final class TierlogClient implements AutoCloseable {
                           return reader.getNextSequences(streams);
                         }))
         .thenApply(
-            sequences -> {
-              batcher.raiseNextSequences(sequences);
+            nextSequences -> {
+              batcher.raiseNextSequences(nextSequences);
+              sequences.scheduleRefresh();
               return this;
             })
         .whenComplete(
@@ -677,18 +679,8 @@ public final class TierlogClient implements AutoCloseable {
             cluster.getExecutor());
   }
 
-  /**
-   * A conflict suggests that a stream resumed too low, and then its next identifiers are taken too.
-   */
   private void onConflict() {
-    if (!isResuming) {
-      isResuming = true;
-      cluster.handleResult(
-          reader.getNextSequences(streams).whenComplete((_, _) -> isResuming = false),
-          batcher::raiseNextSequences,
-          // The next conflict asks again.
-          _ -> {});
-    }
+    sequences.refreshSequences();
   }
 
   long getLatestTerm() {

@@ -50,6 +50,33 @@ class RetryAdviceTest extends ClientTestBase {
     assertThat(readPayments()).containsExactlyInAnyOrderElementsOf(texts);
   }
 
+  /** Bug 1003. After a crash, the retry of a token with a pruned identifier could not be judged. */
+  @Test
+  void anIdleClientSkipsTheIdentifiersOfAnotherWriter() throws Exception {
+    restartWithRetention(1);
+    client = connectFifoClient();
+    cluster.commitBundle("0:0:0", "a", "b");
+    int initialCount = getOwnReplica().nonceLeaves.size();
+
+    while (getOwnReplica().nonceLeaves.size() < initialCount + 3) {
+      Thread.sleep(5);
+    }
+
+    assertThat(client.prepare(PAYMENT).getRetryToken().id().sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewPaymentIsNotTakenToBeAsOldAsTheFirstOfItsBundle() {
+    PreparedSubmission old = client.prepare(PAYMENT);
+    saveThroughOtherProcess(old.getRetryToken());
+    cluster.pruneHistory();
+    clockMs.addAndGet(1000 * RETENTION_S);
+    Submission later = send(Bytes.encodeUtf8("later"));
+
+    assertThatThrownBy(old.send()::get).hasCauseInstanceOf(PrunedHistoryException.class);
+    assertThatThrownBy(later.receipt()::get).hasCauseInstanceOf(ConflictException.class);
+  }
+
   @Test
   void aTokenThatAnotherProcessHasSavedAPeriodAgoIsNotReplaced() {
     PreparedSubmission prepared = client.prepare(PAYMENT);
