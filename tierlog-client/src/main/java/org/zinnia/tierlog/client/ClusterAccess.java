@@ -43,13 +43,16 @@ final class ClusterAccess {
    */
   private volatile long floor;
 
+  /** The latest term with a certificate that has reached {@link #floor}. */
+  private long floorSizeTerm;
+
   /**
    * The latest block that an answer has shown, with the term of its certificate. An empty block can
    * change the state too, as by an expiry, so {@link #floor} does not order states.
    */
   private long floorHeight;
 
-  private long floorTerm;
+  private long floorHeightTerm;
 
   private String lastFailure = "no replica has answered";
   private long logTimeOffsetMs = -getNowMs();
@@ -165,10 +168,15 @@ final class ClusterAccess {
     return floor;
   }
 
+  /** Returns whether a recovery plan may have left the log shorter than the floor. */
+  boolean isFloorOfEarlierTerm() {
+    return floorSizeTerm < getLatestTerm();
+  }
+
   /** Returns the height that a state must have to reflect everything that the client has seen. */
   long getFloorHeight() {
     // A recovery plan reuses heights. The boundary of its term follows every block that it keeps.
-    return Math.max(getBoundaryHeight(), floorTerm >= getLatestTerm() ? floorHeight : 0);
+    return Math.max(getBoundaryHeight(), floorHeightTerm >= getLatestTerm() ? floorHeight : 0);
   }
 
   /** Returns the height from which states have the latest known configuration. */
@@ -212,7 +220,7 @@ final class ClusterAccess {
    * floor.
    */
   void probeReplica(int replica, Consumer<GetStatusResponse> onHealthy) {
-    long minLogSize = floor;
+    long minLogSize = isFloorOfEarlierTerm() ? 0 : floor;
     long minHeight = getFloorHeight();
     long timeoutMs = PROBE_TIMEOUT_FACTOR * getStallTimeoutMs();
     handleResult(
@@ -305,8 +313,12 @@ final class ClusterAccess {
     floor = Math.max(getFloor(), checkpoint.logSize());
     logTimeOffsetMs = Math.max(logTimeOffsetMs, checkpoint.timestampMs() - getNowMs());
     long orderTerm = verified.certificate().getView().getTerm();
-    if (orderTerm > floorTerm || (orderTerm == floorTerm && shownHeight > floorHeight)) {
-      floorTerm = orderTerm;
+    if (checkpoint.logSize() == floor) {
+      floorSizeTerm = Math.max(floorSizeTerm, orderTerm);
+    }
+    if (orderTerm > floorHeightTerm
+        || (orderTerm == floorHeightTerm && shownHeight > floorHeight)) {
+      floorHeightTerm = orderTerm;
       floorHeight = shownHeight;
     }
   }

@@ -109,7 +109,9 @@ public final class LogFollower implements AutoCloseable {
   private void requestPage() {
     if (isPageRequested()) {
       cluster.handleResult(
-          route.selectReplica(),
+          cluster.isFloorOfEarlierTerm()
+              ? reader.checkFloorKept().thenCompose(_ -> route.selectReplica())
+              : route.selectReplica(),
           this::requestPage,
           Objects.requireNonNull(nextPage)::completeExceptionally);
     }

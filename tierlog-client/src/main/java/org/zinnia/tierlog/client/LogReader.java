@@ -262,7 +262,36 @@ final class LogReader {
   }
 
   CompletableFuture<Checkpoint> proveFreshness() {
-    return queueRead(commitWaitMs, cluster.getLease().createQuery());
+    return queueRead(commitWaitMs, createFloorQuery());
+  }
+
+  /** Fails only with a {@link DiscardedFloorException}, and completes after any other failure. */
+  CompletableFuture<Void> checkFloorKept() {
+    return proveFreshness()
+        .handle(
+            (_, error) -> {
+              if (error instanceof DiscardedFloorException discarded) {
+                throw discarded;
+              }
+              return null;
+            });
+  }
+
+  /** Only a recovery plan can put the block of a later nonce below the floor. */
+  private Function<Attempt, CompletableFuture<Checkpoint>> createFloorQuery() {
+    long floor = cluster.getFloor();
+    return cluster
+        .getLease()
+        .createQuery()
+        .andThen(
+            proof ->
+                proof.thenApply(
+                    checkpoint -> {
+                      if (checkpoint.logSize() < floor) {
+                        throw new DiscardedFloorException(floor, checkpoint.logSize());
+                      }
+                      return checkpoint;
+                    }));
   }
 
   /** Completes once the {@link FreshnessLease} covers this call. */
@@ -316,6 +345,11 @@ final class LogReader {
         attempt ->
             lease
                 .acquireLease(attempt.replica(), attempt.timeoutMs() + commitWaitMs)
+                .thenCompose(
+                    _ ->
+                        cluster.isFloorOfEarlierTerm()
+                            ? createFloorQuery().apply(attempt).thenAccept(_ -> {})
+                            : CompletableFuture.allOf())
                 // A renewal raises the floor, and another replica may have proven it.
                 .thenCompose(_ -> query.apply(attempt.withFloorOf(cluster))));
   }
@@ -402,10 +436,13 @@ final class LogReader {
             startQueuedReads();
           },
           error -> {
-            Optional<PrunedHistoryException> pruned = PrunedHistoryException.findIn(error);
-            if (pruned.isPresent()) {
+            Optional<TierlogException> proven =
+                Optional.<TierlogException>empty()
+                    .or(() -> PrunedHistoryException.findIn(error))
+                    .or(() -> DiscardedFloorException.findIn(error));
+            if (proven.isPresent()) {
               lastAnswerMs = ClusterAccess.getNowMs();
-              fail(pruned.get());
+              fail(proven.get());
               return;
             }
             ReplicaFailure failure = ReplicaFailure.fromError(error);

@@ -101,8 +101,7 @@ final class ReplicaQueries {
    */
   Function<Attempt, CompletableFuture<Checkpoint>> createFreshnessQuery() {
     Nonce nonce = Nonce.draw(NONCE_SOURCE);
-    long floor = cluster.getFloor();
-    return attempt -> proveFreshness(attempt.withMinIndex(floor), nonce);
+    return attempt -> proveFreshness(attempt.withMinIndex(0), nonce);
   }
 
   private CompletableFuture<Checkpoint> proveFreshness(Attempt attempt, Nonce nonce) {

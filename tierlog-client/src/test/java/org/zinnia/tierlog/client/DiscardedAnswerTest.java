@@ -84,6 +84,15 @@ class DiscardedAnswerTest extends ClientTestBase {
     assertThat(getTexts(client.readRange(0, 1).join().entries())).containsExactly("resumed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lookUp", "getOutcome", "follow", "refreshFloor"})
+  void aReadNamesThePlanThatHasLeftTheLogBelowTheFloor(String method) {
+    cluster.resumeLog(backup, 7, 0);
+    clockMs.addAndGet(FreshnessLease.DURATION_MS);
+
+    assertThatThrownBy(callMethod(method)::get).hasCauseInstanceOf(DiscardedFloorException.class);
+  }
+
   @Test
   void concurrentReadsShareOneRenewal() {
     clockMs.addAndGet(FreshnessLease.DURATION_MS);
@@ -140,6 +149,7 @@ class DiscardedAnswerTest extends ClientTestBase {
   private CompletableFuture<?> callMethod(String method) {
     return switch (method) {
       case "lookUp" -> client.lookUp(receipt.getId());
+      case "refreshFloor" -> client.refreshFloor();
       case "getOutcome" -> client.getOutcome(receipt.getIndex());
       case "follow" -> client.follow(0).readNextPage();
       case "submit" -> client.prepare(receipt.getInstruction()).send();
