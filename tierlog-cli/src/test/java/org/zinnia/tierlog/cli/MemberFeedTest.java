@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ExecutedPayment;
+import org.zinnia.tierlog.client.FeedEntry;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.MemberFeed;
 import org.zinnia.tierlog.client.PaymentFeed;
@@ -147,7 +149,23 @@ class MemberFeedTest {
           .containsExactly("0 TRANSFER EUR", "1 RESERVE EUR", "2 EXPIRY EUR", "next 3");
       assertThat(readUntilJar(client, 2)).containsExactly("2 EXPIRY EUR", "next 3");
       assertThat(readUntilJar(client, 3)).containsExactly("next 3");
+
+      // Bug 1101: a feed also resumes at an expiry's own cursor.
+      FeedEntry expiry = readOtherEvents(client, FeedCursor.createAtIndex(0), 3).getLast();
+      assertThat(expiry.isExpiry()).isTrue();
+      assertThat(readOtherEvents(client, expiry.cursor(), 3)).containsExactly(expiry);
     }
+  }
+
+  private static List<FeedEntry> readOtherEvents(
+      TierlogClient client, FeedCursor start, long endIndex) {
+    List<FeedEntry> events = new ArrayList<>();
+    try (PaymentFeed feed = new PaymentFeed(client, MEMBER, start, endIndex)) {
+      while (feed.hasNextPage()) {
+        events.addAll(feed.readNextPage().otherEvents());
+      }
+    }
+    return events;
   }
 
   /** Bug 1007: the pruned expiry has the position of the first retained instruction. */
@@ -166,6 +184,7 @@ class MemberFeedTest {
               .toBytes();
       client.submit(reserve).receipt().join();
       assertThat(client.getOutcome(0).join()).isEqualTo(Outcome.RESERVED);
+      long reservedAtMs = client.findBlock(0).join().timestampMs();
       cluster.applyChanges("--parameter retention_s=2");
       Polling.waitUntil(
           Duration.ofMinutes(2),
@@ -178,6 +197,9 @@ class MemberFeedTest {
           .receipt()
           .join();
 
+      // Bug 1084: the first block was still cached, so no replica reported the time as pruned.
+      assertThatThrownBy(() -> client.findBlockAfter(reservedAtMs).join())
+          .hasCauseInstanceOf(PrunedHistoryException.class);
       assertThat(error).hasMessageEndingWith("starts at index 1, and a feed at the cursor 1:2:0");
       try (PaymentFeed feed = new PaymentFeed(client, MEMBER, error.getFirstCursor(), 2)) {
         assertThat(feed.readNextPage().payments())

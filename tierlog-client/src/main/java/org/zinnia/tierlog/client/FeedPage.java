@@ -76,7 +76,12 @@ public final class FeedPage {
               located.timestampMs(),
               event.typeId(),
               event.payload(),
-              instruction));
+              instruction,
+              new FeedCursor(
+                  located.position(),
+                  located.cursor().batch(),
+                  located.cursor().offset(),
+                  start.term())));
     }
 
     if (entries.size() < events.size()) {

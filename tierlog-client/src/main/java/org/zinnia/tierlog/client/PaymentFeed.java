@@ -197,7 +197,15 @@ public final class PaymentFeed implements AutoCloseable {
       feed = new MemberFeed(client, member, cursor, endIndex, minHeight);
     }
     // The answer can bring later boundaries, so this check is repeated after it.
-    var _ = findJarIndex();
+    try {
+      var _ = findJarIndex();
+    } catch (IllegalArgumentException _) {
+      // The ledger may have returned since the client's last answer.
+      CompletableFuture<Checkpoint> refresh = client.refreshFloor();
+      waiter.accept(refresh);
+      refresh.join();
+      var _ = findJarIndex();
+    }
     CompletableFuture<FeedPage> read = feed.readNextPage();
     waiter.accept(read);
     FeedPage page = read.join();

@@ -6,10 +6,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.StatementLine.Kind;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
@@ -25,11 +30,20 @@ import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
  * thread-safe.
  */
 public final class StatementLineReader {
+  /** The most indexes that one read of reservations covers. */
+  private static final int MAX_RANGE_LENGTH = 1024;
+
+  /** Bounds how many other instructions such a read downloads for each reservation. */
+  private static final int MAX_RANGE_GAP = 16;
+
   private final TierlogClient client;
   private final int member;
 
   /** The legs of the pending reservations that these pages have created, by id. */
   private final Map<Long, List<Leg>> reservedLegs = new HashMap<>();
+
+  /** The row, if any, of each account that the current page closes. */
+  private Map<AccountId, List<Account>> closedAccountRows = Map.of();
 
   public StatementLineReader(TierlogClient client, int member) {
     this.client = client;
@@ -39,6 +53,7 @@ public final class StatementLineReader {
   /** Returns the lines of {@code page} in the order of execution. */
   public List<StatementLine> readLines(PaymentFeed.Page page) {
     List<StatementLine> lines = new ArrayList<>();
+    readOmittedFields(page.otherEvents());
     page.otherEvents().forEach(event -> lines.addAll(describeEvent(event)));
     page.payments().forEach(payment -> lines.add(describePayment(payment)));
     lines.stream()
@@ -85,7 +100,7 @@ public final class StatementLineReader {
     if (entry == null) {
       // The last hooks of a jar have the position of the ledger's first instruction after it.
       return event.isExpiry()
-          ? describeRelease(event, Kind.EXPIRY, null, event.payload().asByteBuffer().getLong())
+          ? describeRelease(event, Kind.EXPIRY, null, event.getExpiredId())
           : List.of();
     }
     return switch (LedgerInstruction.tryParse(entry.instruction())) {
@@ -99,13 +114,11 @@ public final class StatementLineReader {
                   event,
                   Kind.CLOSE,
                   Outcome.CLOSED,
-                  findCurrency(close.account(), entry.index()),
+                  findCurrency(close.account()),
                   close.account(),
                   null));
-      case LedgerInstruction.Reserve reserve -> {
-        reservedLegs.put(entry.index(), reserve.legs());
-        yield describeLegs(event, Kind.RESERVE, Outcome.RESERVED, entry.index(), reserve.legs());
-      }
+      case LedgerInstruction.Reserve reserve ->
+          describeLegs(event, Kind.RESERVE, Outcome.RESERVED, entry.index(), reserve.legs());
       case LedgerInstruction.VoidReservation voided ->
           describeRelease(event, Kind.VOID, Outcome.VOIDED, voided.reservationId());
       case null, default -> List.of();
@@ -114,9 +127,7 @@ public final class StatementLineReader {
 
   private List<StatementLine> describeRelease(
       FeedEntry event, Kind kind, @Nullable Outcome outcome, long reservationId) {
-    List<Leg> legs =
-        Objects.requireNonNullElseGet(
-            reservedLegs.remove(reservationId), () -> readLegs(reservationId));
+    List<Leg> legs = Objects.requireNonNull(reservedLegs.remove(reservationId));
     return legs.isEmpty()
         ? List.of(createLineWithoutLeg(event, kind, outcome, null, null, reservationId))
         : describeLegs(event, kind, outcome, reservationId, legs);
@@ -173,31 +184,104 @@ public final class StatementLineReader {
     return event.instruction() == null ? null : event.instruction().id();
   }
 
-  /** Returns no legs if the reservation's instruction has been pruned. */
-  private List<Leg> readLegs(long reservationId) {
-    try {
-      List<LogEntry> entries = client.readRange(reservationId, 1).join().entries();
-      return !entries.isEmpty()
-              && LedgerInstruction.tryParse(entries.getFirst().instruction())
-                  instanceof LedgerInstruction.Reserve reserve
-          ? reserve.legs()
-          : List.of();
-    } catch (CompletionException e) {
-      if (PrunedHistoryException.findIn(e).isEmpty()) {
-        throw e;
+  /** Reads in bulk what {@link #describeEvent} needs, since a page can have many such events. */
+  private void readOmittedFields(List<FeedEntry> events) {
+    NavigableSet<Long> releasedIds = new TreeSet<>();
+    List<AccountId> closedAccounts = new ArrayList<>();
+    for (FeedEntry event : events) {
+      LogEntry entry = event.instruction();
+      if (event.isExpiry()) {
+        releasedIds.add(event.getExpiredId());
+      } else if (entry != null) {
+        switch (LedgerInstruction.tryParse(entry.instruction())) {
+          case LedgerInstruction.Reserve reserve -> reservedLegs.put(entry.index(), reserve.legs());
+          case LedgerInstruction.VoidReservation voided -> releasedIds.add(voided.reservationId());
+          case LedgerInstruction.CloseAccount close when keepsClosedAccount(entry.index()) ->
+              closedAccounts.add(close.account());
+          case null, default -> {}
+        }
       }
-      return List.of();
     }
+    releasedIds.removeIf(reservedLegs::containsKey);
+    reservedLegs.putAll(
+        readValues(
+            List.copyOf(releasedIds), Comparator.naturalOrder(), id -> readLegs(id, releasedIds)));
+    closedAccountRows =
+        readValues(
+            closedAccounts,
+            Comparator.comparingInt(AccountId::index),
+            account -> readAccount(account, events.getLast().position()));
+  }
+
+  private <K, V> Map<K, V> readValues(
+      List<K> keys,
+      Comparator<K> order,
+      Function<K, CompletableFuture<BulkRead.Answer<K, V>>> reader) {
+    Map<K, V> valuesByKey = new HashMap<>();
+    if (!keys.isEmpty()) {
+      List<V> values = client.runOnLoop(() -> BulkRead.readValues(keys, order, reader)).join();
+      for (int offset = 0; offset < keys.size(); offset++) {
+        valuesByKey.put(keys.get(offset), values.get(offset));
+      }
+    }
+    return valuesByKey;
+  }
+
+  /** Reads {@code firstId} and its close successors in {@code ids}. A pruned one has no legs. */
+  private CompletableFuture<BulkRead.Answer<Long, List<Leg>>> readLegs(
+      long firstId, NavigableSet<Long> ids) {
+    long lastId = firstId;
+    for (long id : ids.subSet(firstId, firstId + MAX_RANGE_LENGTH)) {
+      if (id - lastId > MAX_RANGE_GAP) {
+        break;
+      }
+      lastId = id;
+    }
+    return client
+        .getReader()
+        .readRange(firstId, (int) (lastId - firstId) + 1)
+        .handle(
+            (page, error) -> {
+              if (error != null) {
+                long firstIndex =
+                    PrunedHistoryException.findIn(error)
+                        .orElseThrow(
+                            () ->
+                                error instanceof CompletionException wrapped
+                                    ? wrapped
+                                    : new CompletionException(error))
+                        .getFirstIndex();
+                return new BulkRead.Answer<>(id -> id < firstIndex, _ -> List.of());
+              }
+              List<LogEntry> entries = page.entries();
+              Checks.checkState(!entries.isEmpty(), "the log ends before reservation %d", firstId);
+              return new BulkRead.Answer<>(
+                  id -> id - firstId < entries.size(),
+                  id ->
+                      LedgerInstruction.tryParse(entries.get((int) (id - firstId)).instruction())
+                              instanceof LedgerInstruction.Reserve reserve
+                          ? reserve.legs()
+                          : List.of());
+            });
+  }
+
+  private CompletableFuture<BulkRead.Answer<AccountId, List<Account>>> readAccount(
+      AccountId account, long minIndex) {
+    return client
+        .getReader()
+        .getAccounts(AccountRange.selectAccount(account), minIndex)
+        .thenApply(
+            proven -> new BulkRead.Answer<>(account::equals, _ -> proven.value().accounts()));
   }
 
   /** A closed account keeps its row, unless a jar has run since {@code index}. */
-  private @Nullable CurrencyCode findCurrency(AccountId account, long index) {
-    if (ApplicationHistory.create(client.getCluster().getEpochs()).findFirstJarIndex(index)
-        != Long.MAX_VALUE) {
-      return null;
-    }
-    List<Account> accounts =
-        client.getAccounts(AccountRange.selectAccount(account), index).join().value().accounts();
-    return accounts.isEmpty() ? null : accounts.getFirst().currency();
+  private boolean keepsClosedAccount(long index) {
+    return ApplicationHistory.create(client.getCluster().getEpochs()).findFirstJarIndex(index)
+        == Long.MAX_VALUE;
+  }
+
+  private @Nullable CurrencyCode findCurrency(AccountId account) {
+    List<Account> rows = closedAccountRows.getOrDefault(account, List.of());
+    return rows.isEmpty() ? null : rows.getFirst().currency();
   }
 }

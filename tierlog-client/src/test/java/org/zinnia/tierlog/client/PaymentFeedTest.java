@@ -126,6 +126,18 @@ class PaymentFeedTest extends ClientTestBase {
     assertThat(getOwnReplica().readCount).hasValueLessThan(blockCount);
   }
 
+  /** Bug 1011. */
+  @Test
+  void aClientThatHasConnectedUnderAJarReadsTheLedgersLaterPayments() {
+    cluster.changeApplication(new ApplicationSpec(Map.of(), FakeCluster.createHash("jar"), false));
+    commitTransfers(2);
+    TierlogClient client = connectFifoClient();
+    cluster.changeApplication(ApplicationSpec.DEFAULT);
+    commitTransfers(2);
+
+    assertThat(readIndexes(client, 2, 4)).containsExactly(2L);
+  }
+
   @Test
   void aFeedDeliversTheLedgersPaymentsAndThenFailsAtAJar() {
     commitTransfers(2);

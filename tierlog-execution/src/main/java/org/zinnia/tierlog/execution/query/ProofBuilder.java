@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.zinnia.tierlog.core.message.Horizon;
+import org.zinnia.tierlog.core.port.BelowHorizonException;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -159,6 +160,9 @@ public final class ProofBuilder {
    * Proves the first block after {@code timeMs}. The timestamp of {@code checkpoint} is above it.
    */
   public BlockBoundsProof proveBlockAfter(long timeMs, Checkpoint checkpoint) {
+    if (isLater(log.getHorizonHeight(), timeMs)) {
+      throw new BelowHorizonException("the first block after time " + timeMs);
+    }
     // Steps double from the end of the log, so a recent time reads no archived block.
     long laterHeight = checkpoint.height();
     long step = 1;

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Duration;
 import java.time.Instant;
@@ -72,8 +73,16 @@ public final class LogFeeds {
       Bytes instruction,
       Instant time) {}
 
-  /** {@code idempotencyKey} is null unless a gateway of the feed's member has ordered the line. */
-  public record FeedLine(@JsonUnwrapped StatementLine line, @Nullable String idempotencyKey) {}
+  /**
+   * A statement line, with what the gateway knows about it.
+   *
+   * @param idempotencyKey null unless a gateway of the feed's member has ordered the line
+   * @param expiryCursor for the first line of an expiry, the cursor of a feed that starts with it
+   */
+  public record FeedLine(
+      @JsonUnwrapped StatementLine line,
+      @Nullable String idempotencyKey,
+      @JsonIgnore @Nullable FeedCursor expiryCursor) {}
 
   /** Entries that are consecutive in the log. A feed resumes at {@code nextCursor}. */
   public record EntryPage(List<FeedEntry> entries, long nextIndex, String nextCursor) {}
@@ -167,7 +176,7 @@ public final class LogFeeds {
         start,
         endIndex,
         page -> {
-          List<FeedLine> lines = addKeys(member, page, reader.readLines(page));
+          List<FeedLine> lines = describeLines(member, page, reader.readLines(page));
           termCheck.run();
           sink.accept(new LinePage(lines, page.nextIndex(), page.nextCursor().toString()));
         });
@@ -252,14 +261,26 @@ public final class LogFeeds {
     return timedEntries;
   }
 
-  private static List<FeedLine> addKeys(
+  private static List<FeedLine> describeLines(
       int member, PaymentFeed.Page page, List<StatementLine> lines) {
     Map<InstructionId, String> keys = new HashMap<>();
     Stream.concat(
             page.payments().stream().map(ExecutedPayment::entry),
             page.otherEvents().stream().flatMap(event -> Stream.ofNullable(event.instruction())))
         .forEach(entry -> keys.computeIfAbsent(entry.id(), _ -> findKey(member, entry)));
-    return lines.stream().map(line -> new FeedLine(line, keys.get(line.id()))).toList();
+    Map<Long, FeedCursor> expiryCursors = new HashMap<>();
+    page.otherEvents().stream()
+        .filter(event -> event.isExpiry())
+        .forEach(event -> expiryCursors.put(event.getExpiredId(), event.cursor()));
+    List<FeedLine> described = new ArrayList<>();
+    for (StatementLine line : lines) {
+      FeedCursor cursor =
+          line.kind() == StatementLine.Kind.EXPIRY
+              ? expiryCursors.remove(line.reservationId())
+              : null;
+      described.add(new FeedLine(line, keys.get(line.id()), cursor));
+    }
+    return described;
   }
 
   /** Each member has its own keys, so another member's equal key must not match a search. */

@@ -315,7 +315,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                     request.getMember(),
                     LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
-                    page -> ResponseSplitter.splitLines(Messages.encodeLines(page)).forEach(sink)));
+                    page -> ResponseSplitter.splitLines(page).forEach(sink)));
   }
 
   private static GetStatementResponse readStatement(

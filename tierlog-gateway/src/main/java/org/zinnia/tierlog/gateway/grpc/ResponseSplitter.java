@@ -5,7 +5,13 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.api.LogFeeds;
 import org.zinnia.tierlog.gateway.v1.FollowIncomingPaymentsResponse;
 import org.zinnia.tierlog.gateway.v1.FollowLogResponse;
 import org.zinnia.tierlog.gateway.v1.FollowStatementLinesResponse;
@@ -18,11 +24,16 @@ final class ResponseSplitter {
   /** The default limit of gRPC's clients. */
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
-  /** A larger message has one element, or exceeds this only by the legs of one instruction. */
+  /** A larger message has one element, or exceeds this only by the lines of one index. */
   private static final int MAX_PART_BYTES = 1 << 20;
 
   /** Leaves room for the message's other fields. */
   private static final int MAX_ELEMENT_BYTES = MAX_MESSAGE_BYTES - 128;
+
+  /**
+   * An expiry's line has under 128 B, so these fit into a message after {@link #MAX_PART_BYTES}.
+   */
+  private static final int MAX_UNSPLIT_LINES = 20_000;
 
   private ResponseSplitter() {}
 
@@ -78,20 +89,39 @@ final class ResponseSplitter {
     return parts;
   }
 
-  /** A feed resumes at an index, so the lines that share one arrive together. */
-  static List<FollowStatementLinesResponse> splitLines(FollowStatementLinesResponse page) {
+  /**
+   * The lines that share an index arrive together, so that a feed also resumes at {@code
+   * next_index}. Only expiries can exceed a message, and are then split at their own cursors.
+   */
+  static List<FollowStatementLinesResponse> splitLines(LogFeeds.LinePage page) {
+    List<LogFeeds.FeedLine> lines = page.lines();
+    Map<Long, Long> lineCounts =
+        lines.stream()
+            .collect(Collectors.groupingBy(line -> line.line().index(), Collectors.counting()));
+    IntFunction<@Nullable FeedCursor> findCursor =
+        offset -> {
+          long index = lines.get(offset).line().index();
+          if (index != lines.get(offset - 1).line().index()) {
+            return FeedCursor.parse(page.nextCursor()).moveToIndex(index);
+          }
+          return lineCounts.getOrDefault(index, 0L) > MAX_UNSPLIT_LINES
+              ? lines.get(offset).expiryCursor()
+              : null;
+        };
     var parts =
         splitMessage(
-            page,
+            Messages.encodeLines(page),
             FollowStatementLinesResponse.class,
-            offset -> page.getLines(offset).getIndex() != page.getLines(offset - 1).getIndex());
-    for (int i = 1; i < parts.size(); i++) {
-      long nextIndex = parts.get(i).getLines(0).getIndex();
+            offset -> findCursor.apply(offset) != null);
+    int lineCount = 0;
+    for (int i = 0; i < parts.size() - 1; i++) {
+      lineCount += parts.get(i).getLinesCount();
+      FeedCursor next = Objects.requireNonNull(findCursor.apply(lineCount));
       parts.set(
-          i - 1,
-          parts.get(i - 1).toBuilder()
-              .setNextIndex(nextIndex)
-              .setNextCursor(moveCursor(page.getNextCursor(), nextIndex))
+          i,
+          parts.get(i).toBuilder()
+              .setNextIndex(next.firstIndex())
+              .setNextCursor(next.toString())
               .build());
     }
     return parts;
