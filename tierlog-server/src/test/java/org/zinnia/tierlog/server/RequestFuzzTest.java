@@ -32,6 +32,7 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -43,11 +44,13 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.ClientToken;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -162,6 +165,9 @@ class RequestFuzzTest {
             new ObserverChange(2001, null),
             0,
             Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
+        "RecoverRequest.boundaries",
+        new OrderCertificate(
+            Checkpoint.GENESIS, Hash.ZERO, epoch.getValidators().getGenesisCertificate()),
         "RecoverRequest.certificate",
         new RecoveryCertificate(
             new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),
