@@ -44,8 +44,10 @@ import org.zinnia.tierlog.ordering.reply.ReplyCollector;
 import org.zinnia.tierlog.ordering.reply.ReplySigner;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -698,6 +700,7 @@ public final class Replica {
    */
   private void startNextEpoch(OrderCertificate boundary) {
     TopLayer previous = runtime.getTopLayer();
+    Configuration ended = getEpoch().getConfiguration();
     terms.addStoredBoundaries(List.of(boundary));
     Epoch epoch = epochs.getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
@@ -709,14 +712,28 @@ public final class Replica {
             promotionRequester.isOwnPromotion(boundary.checkpoint())
                 ? RecoveryStage.NONCE_COMMITTED
                 : runtime.isVoter()
-                    ? previous.getEngine().getRecoveryStage()
+                    ? inheritStage(previous.getEngine().getRecoveryStage(), epoch)
                     : RecoveryStage.WAITING);
     EpochRuntime nextRuntime = createRuntime(start);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getLoadMeter());
     applyRecoveryPlan();
-    earlyMessages.takeAll().forEach(this::dispatch);
+    // Those of a replaced replica have arrived under the certificate that the boundary revokes.
+    earlyMessages.takeAll().stream()
+        .filter(
+            early ->
+                !ended.hasNode(early.sender())
+                    || ended.hasSameReplica(early.sender(), epoch.getConfiguration()))
+        .forEach(this::dispatch);
+  }
+
+  /** Without its keys of {@code next}, a replica would store and send invalid signatures. */
+  private RecoveryStage inheritStage(RecoveryStage stage, Epoch next) {
+    Member own = next.getConfiguration().findSite(tierServices.keys().getSiteId());
+    return stage.isRecovered() && own != null && !tierServices.keys().hasKeys(own)
+        ? RecoveryStage.WAITING
+        : stage;
   }
 
   private void dispatch(Envelope envelope) {

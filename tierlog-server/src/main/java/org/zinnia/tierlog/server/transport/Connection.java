@@ -45,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
   private final CongestionControl congestionControl;
   private final Padding padding;
   private State state = State.CONNECTING;
+  private @Nullable Bytes peerCertificate;
   private long handshakeAgeMs;
   private long confirmedNs;
   private int pendingWriteCount;
@@ -230,7 +231,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     } else {
       liveness.onDataReceived();
       if (!padding.acceptFrame(frame)) {
-        link.onFrame(frame);
+        if (peerCertificate == null) {
+          peerCertificate = PeerTls.readCertificate(channel);
+        }
+        link.onFrame(frame, peerCertificate);
       }
     }
   }

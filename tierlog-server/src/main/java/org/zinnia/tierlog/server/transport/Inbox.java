@@ -7,9 +7,11 @@ import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.runtime.CoalescingTask;
 import org.zinnia.tierlog.server.runtime.CpuBudget;
 import org.zinnia.tierlog.server.runtime.FairScheduler;
@@ -64,19 +66,19 @@ final class Inbox implements InboundMemory.Holder {
     this.linkUpdate = new CoalescingTask(link.getLoop(), link::onInboxChanged);
   }
 
-  /** Takes a frame, on the link's event loop. */
-  void addFrame(Bytes frame) {
+  /** Takes a frame, on the link's event loop. Its connection has {@code certificate}. */
+  void addFrame(Bytes frame, Bytes certificate) {
     if (!reserveBytes(frame)) {
       return;
     }
     if (verifications == null) {
-      deliveries.execute(() -> readFrame(frame, Runnable::run));
+      deliveries.execute(() -> readFrame(frame, certificate, Runnable::run));
     } else if (frame.getLength() < MAX_INLINE_BYTES
         && verifications.isIdle()
         && budget.getRecentCores(System.nanoTime()) < MAX_INLINE_CORES) {
-      FairScheduler.runCharged(budget, () -> readFrame(frame, deliveries));
+      FairScheduler.runCharged(budget, () -> readFrame(frame, certificate, deliveries));
     } else {
-      verifications.execute(() -> readFrame(frame, deliveries));
+      verifications.execute(() -> readFrame(frame, certificate, deliveries));
     }
   }
 
@@ -95,12 +97,12 @@ final class Inbox implements InboundMemory.Holder {
     link.getLoop().execute(() -> discardFrames(new DecodeException(InboundMemory.EVICTION_CAUSE)));
   }
 
-  private void readFrame(Bytes frame, Executor protocolThread) {
+  private void readFrame(Bytes frame, Bytes certificate, Executor protocolThread) {
     try {
       InboundMessage message = verifyFrame(frame);
       protocolThread.execute(
           () -> {
-            if (releaseBytes(frame)) {
+            if (releaseBytes(frame) && isAuthorized(message.getMessage(), certificate)) {
               context.receiver().onMessage(link.getPeer(), message);
             }
           });
@@ -108,6 +110,29 @@ final class Inbox implements InboundMemory.Holder {
       context.budgets().chargeMisbehavior(link.getPeer());
       discardFrames(e);
     }
+  }
+
+  /**
+   * A revoked connection stays open until its peer can have learnt of the boundary. An invalid
+   * signature from it would meanwhile bar the replica that replaces it, for the whole epoch.
+   */
+  private boolean isAuthorized(PeerMessage message, Bytes certificate) {
+    if (hasCertificate(context.epochs().getLatestEpoch(), certificate)) {
+      return true;
+    }
+    if (message instanceof PeerMessage.Scoped scoped) {
+      EpochChain epochs = context.epochs().copy();
+      long number = scoped.engine().epoch();
+      return number >= 0
+          && number < epochs.getLatestEpoch().getNumber()
+          && hasCertificate(epochs.getEpoch(number), certificate);
+    }
+    return !(message instanceof PeerMessage.ReplyDelivery);
+  }
+
+  private boolean hasCertificate(Epoch epoch, Bytes certificate) {
+    return epoch.getConfiguration().hasNode(link.getPeer())
+        && epoch.getMember(link.getPeer()).tlsCertificate().equals(certificate);
   }
 
   private InboundMessage verifyFrame(Bytes frame) {

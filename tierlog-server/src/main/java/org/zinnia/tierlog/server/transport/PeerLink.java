@@ -109,11 +109,11 @@ final class PeerLink {
     }
   }
 
-  void onFrame(Bytes frame) {
+  void onFrame(Bytes frame, Bytes certificate) {
     if (inbox == null) {
       inbox = new Inbox(context.inbound(), this);
     }
-    inbox.addFrame(frame);
+    inbox.addFrame(frame, certificate);
   }
 
   void onProbeFrame(Bytes frame) {

@@ -12,6 +12,7 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 
 /**
@@ -74,14 +75,22 @@ final class PeerTls {
   }
 
   /** Returns the member at the other end of a channel whose TLS handshake has succeeded. */
-  int identifyPeer(Channel channel) throws CertificateException, SSLException {
-    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
-    Bytes certificate = Bytes.wrap(session.getPeerCertificates()[0].getEncoded());
-    Integer peer = peersByCertificate.get(certificate);
+  int identifyPeer(Channel channel) throws CertificateException {
+    Integer peer = peersByCertificate.get(readCertificate(channel));
     if (peer == null) {
       throw new CertificateException("the peer's TLS certificate has been revoked");
     }
     return peer;
+  }
+
+  /** Returns the peer's certificate on a channel whose TLS handshake has succeeded. */
+  static Bytes readCertificate(Channel channel) {
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    try {
+      return Bytes.wrap(session.getPeerCertificates()[0].getEncoded());
+    } catch (CertificateException | SSLException e) {
+      throw new DecodeException("the peer has no valid TLS certificate: " + e);
+    }
   }
 
   /**

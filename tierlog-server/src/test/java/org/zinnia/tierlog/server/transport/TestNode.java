@@ -33,6 +33,7 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   record Received(int sender, PeerMessage message) {}
 
   final EventLoops loops = new EventLoops(4);
+  final EpochChain epochs;
   final Transport transport;
   final BlockingQueue<Received> inbox = new LinkedBlockingQueue<>();
   final List<Integer> lostPeers = new CopyOnWriteArrayList<>();
@@ -47,9 +48,8 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
     Member self = cluster.getEpoch().getMember(member);
     TlsIdentity identity =
         new TlsIdentity(cluster.readKey(member, KeyFile.Kind.TLS), self.tlsCertificate());
-    transport =
-        new Transport(
-            new EpochChain(cluster.getEpoch()), member, identity, settings, loops, this, this);
+    epochs = new EpochChain(cluster.getEpoch());
+    transport = new Transport(epochs, member, identity, settings, loops, this, this);
     transport.listen(new Address(TestCluster.HOST, self.peerAddress().port()));
   }
 
