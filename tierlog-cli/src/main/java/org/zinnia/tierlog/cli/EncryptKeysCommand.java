@@ -53,6 +53,12 @@ final class EncryptKeysCommand implements Callable<Integer> {
         oldPassphraseFile == null ? null : Passphrase.read(oldPassphraseFile);
     Result result = encryptFiles(keyDirectory, passphrase, oldPassphrase);
     output.printResult(result, () -> "encrypted " + String.join(", ", result.encryptedFiles()));
+    if (Files.exists(KeyFile.Kind.VOTE.resolveFile(keyDirectory))) {
+      output.printProgress(
+          "restart a replica that runs on these keys with "
+              + Passphrase.FILE_VARIABLE
+              + " set, before the next key rotation or upgrade");
+    }
     return ExitCodes.SUCCESS;
   }
 

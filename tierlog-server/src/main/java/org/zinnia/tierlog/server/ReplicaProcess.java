@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.replica.DiscardedEpochException;
 import org.zinnia.tierlog.replica.DiscardedLogException;
+import org.zinnia.tierlog.server.config.CredentialCache;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.StagedBuild;
@@ -38,6 +39,7 @@ public final class ReplicaProcess {
   private final ReplicaConfig config;
   private final ServerHooks hooks;
   private final Consumer<ReplicaServer> onStarted;
+  private final CredentialCache credentials = new CredentialCache();
 
   private final Logger logger = System.getLogger(ReplicaProcess.class.getName());
 
@@ -104,7 +106,7 @@ public final class ReplicaProcess {
         monitoring =
             new MonitoringServer(monitoringAddress, config.member(), config.dataDirectory());
       }
-      server = ReplicaServer.startOnceListed(config, hooks);
+      server = ReplicaServer.startOnceListed(config, hooks, credentials);
     } catch (IllegalArgumentException e) {
       logger.log(Level.ERROR, "cannot start: " + e.getMessage());
       return EXIT_INVALID_INPUT;

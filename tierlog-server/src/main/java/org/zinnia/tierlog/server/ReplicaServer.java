@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -30,6 +31,7 @@ import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ArchiveConfig;
+import org.zinnia.tierlog.server.config.CredentialCache;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -82,31 +84,39 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
    * @throws IllegalArgumentException if the genesis or a key is invalid, or does not fit the config
    */
   public static ReplicaServer start(ReplicaConfig config, ServerHooks hooks) throws IOException {
-    return new ReplicaServer(config, readFirstEpoch(config), hooks);
+    return new ReplicaServer(config, readFirstEpoch(config), hooks, new CredentialCache());
   }
 
   /** Like {@link #start}, but waits for the record that adds the member. */
   public static ReplicaServer startOnceListed(ReplicaConfig config, ServerHooks hooks)
       throws IOException, InterruptedException {
+    return startOnceListed(config, hooks, new CredentialCache());
+  }
+
+  /** {@code credentials} has the keys that earlier servers of this process have read. */
+  static ReplicaServer startOnceListed(
+      ReplicaConfig config, ServerHooks hooks, CredentialCache credentials)
+      throws IOException, InterruptedException {
     Epoch firstEpoch = readFirstEpoch(config);
     try {
-      return new ReplicaServer(config, firstEpoch, hooks);
+      return new ReplicaServer(config, firstEpoch, hooks, credentials);
     } catch (UnlistedMemberException e) {
       LOGGER.log(Level.WARNING, "waiting: " + e.getMessage());
       new EpochDiscovery(new EpochChain(firstEpoch), config.member())
           .waitUntilListed(config.bootstrapAddress());
-      return new ReplicaServer(config, firstEpoch, hooks);
+      return new ReplicaServer(config, firstEpoch, hooks, credentials);
     }
   }
 
-  private ReplicaServer(ReplicaConfig config, Epoch firstEpoch, ServerHooks hooks)
+  private ReplicaServer(
+      ReplicaConfig config, Epoch firstEpoch, ServerHooks hooks, CredentialCache credentials)
       throws IOException {
     int self = config.member();
     int coreCount = Runtime.getRuntime().availableProcessors();
     int readThreadCount = Math.clamp(coreCount / 2, 1, MAX_READ_THREADS);
     EpochChain epochs = new EpochChain(firstEpoch);
     ReplicaKeyring keyring =
-        new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto());
+        new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto(), credentials);
     clockReference = new ClockReferenceFile(config.dataDirectory());
     ReplicaEndpoints endpoints;
     try {
@@ -242,6 +252,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public ReplicaStatus getStatus() {
     return protocol.getStatus();
+  }
+
+  @Override
+  public Parameters getParameters() {
+    return protocol.getIdentity().epochs().getLatestEpoch().getParameters();
   }
 
   @Override

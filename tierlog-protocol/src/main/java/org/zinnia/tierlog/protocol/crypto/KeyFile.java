@@ -109,6 +109,11 @@ public final class KeyFile {
         .filter(line -> line.regionMatches(true, 0, URI_SCHEME, 0, URI_SCHEME.length()));
   }
 
+  /** Returns whether {@code file} holds an encrypted secret. */
+  public static boolean isEncrypted(Path file) throws IOException {
+    return readLine(file, Kind.CLIENT).startsWith(ENCRYPTED_PREFIX);
+  }
+
   /**
    * Returns the secret of a key of {@code kind} or of one of {@code otherKinds}. The caller must
    * not log it.

@@ -28,13 +28,15 @@ public final class ReplicaKeyring implements Keyring {
   private final int siteId;
   private final Path keyDirectory;
   private final Crypto crypto;
+  private final CredentialCache cache;
 
   /** By {@link Member#listReplicaKeys}, in the order of loading. */
   private final SequencedMap<List<Bytes>, ReplicaCredentials> loaded = new LinkedHashMap<>();
 
   private final Map<Long, ReplicaKeys> keysByConfiguration = new ConcurrentHashMap<>();
 
-  public ReplicaKeyring(int siteId, Path keyDirectory, Crypto crypto) {
+  public ReplicaKeyring(int siteId, Path keyDirectory, Crypto crypto, CredentialCache cache) {
+    this.cache = cache;
     this.siteId = siteId;
     this.keyDirectory = keyDirectory;
     this.crypto = crypto;
@@ -105,6 +107,7 @@ public final class ReplicaKeyring implements Keyring {
             : new ReplacedKeysException(siteId, configuration.number(), keyDirectory, e);
       }
       loaded.put(description.listReplicaKeys(), credentials);
+      cache.addCredentials(description, credentials);
     }
     return credentials;
   }
@@ -138,6 +141,10 @@ public final class ReplicaKeyring implements Keyring {
   }
 
   private ReplicaCredentials readCredentials(Member description) throws IOException {
+    ReplicaCredentials cached = cache.findCredentials(description);
+    if (cached != null) {
+      return cached;
+    }
     try {
       return ReplicaCredentials.load(keyDirectory, member(), description, crypto);
     } catch (IOException | IllegalArgumentException e) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.runtime.BootClock;
@@ -71,16 +72,23 @@ public final class HealthChecks {
     if (replica == null || failure.isPresent()) {
       return failure;
     }
+    long timeoutMs = computeCommitTimeoutMs(replica.getParameters());
     try {
-      if (!replica.commitFreshNonce(Duration.ofMillis(PROBE_TIMEOUT_MS))) {
+      if (!replica.commitFreshNonce(Duration.ofMillis(timeoutMs))) {
         return Optional.of(
-            "no block has been committed within " + PROBE_TIMEOUT_MS + " ms of this request");
+            "no block has been committed within " + timeoutMs + " ms of this request");
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.of("the check was interrupted");
     }
     return checkReadiness(replica, getMonotonicMs(), needsHistory);
+  }
+
+  /** A nonce may wait for the round in flight, and each takes up to two blocks. */
+  static long computeCommitTimeoutMs(Parameters parameters) {
+    return Math.max(
+        PROBE_TIMEOUT_MS, 4L * (parameters.blockIntervalMs() + parameters.roundTripMs()));
   }
 
   private static Optional<String> checkDiskLatency(ReplicaStatus status) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.monitoring;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.transport.TrafficCounters;
 import org.zinnia.tierlog.storage.Archiver;
@@ -11,6 +12,8 @@ import org.zinnia.tierlog.storage.Archiver;
 public interface MonitoredReplica {
   /** Returns the status after a recent poll. */
   ReplicaStatus getStatus();
+
+  Parameters getParameters();
 
   TrafficCounters getTrafficCounters();
 
