@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,10 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 
-/** The operations of a gateway that has recovered its keys. Thread-safe. */
+/**
+ * The operations of a gateway that has recovered its keys. A large answer goes to a sink, and
+ * counts toward its limit until that returns. Thread-safe.
+ */
 public final class GatewayService {
   public static final int MAX_PAYMENTS_PER_REQUEST = PaymentStore.MAX_PAYMENTS_PER_CALL;
 
@@ -58,6 +62,11 @@ public final class GatewayService {
   private static final int MAX_STATEMENT_ACCOUNTS =
       Math.clamp(Runtime.getRuntime().maxMemory() / 800, 0, Limits.MAX_ACCOUNTS);
 
+  /** A receipt takes about four times its instruction's size while it is encoded and sent. */
+  private static final int MAX_RECEIPT_INSTRUCTION_BYTES = 32 << 20;
+
+  private final Quota receiptBytes =
+      new Quota(MAX_RECEIPT_INSTRUCTION_BYTES, "bytes of instructions in receipts in progress");
   private final Quota statementAccounts =
       new Quota(MAX_STATEMENT_ACCOUNTS, "accounts of statements in progress");
   private final Quota statements = new Quota(MAX_STATEMENTS, "statements in progress");
@@ -247,11 +256,11 @@ public final class GatewayService {
         reads.runRead(1, () -> client.getOutcomeCode(saved.index()), deadlineNs));
   }
 
-  public PaymentStates getPayments(List<String> keys) {
+  public void getPayments(List<String> keys, Consumer<PaymentStates> sink) {
     Checks.checkRange("number of idempotency_keys", keys.size(), 1, MAX_KEYS_PER_REQUEST);
     keys.forEach(Payment::checkKey);
     try (Quota.Lease _ = requestKeys.acquireLease(keys.size())) {
-      return termGuard.runInOneTerm(() -> readStates(keys));
+      sink.accept(termGuard.runInOneTerm(() -> readStates(keys)));
     }
   }
 
@@ -294,13 +303,13 @@ public final class GatewayService {
    * Each bound is an index or a time. {@code asOf} defaults to now, and {@code since} to it. A long
    * history outlasts the timeout, but only until {@code isAbandoned} holds.
    */
-  public MemberStatement getStatement(
-      int owner, @Nullable String since, @Nullable String asOf, BooleanSupplier isAbandoned) {
-    return termGuard.runInOneTerm(() -> readStatement(owner, since, asOf, isAbandoned));
-  }
-
-  private MemberStatement readStatement(
-      int owner, @Nullable String since, @Nullable String asOf, BooleanSupplier isAbandoned) {
+  public void getStatement(
+      int owner,
+      @Nullable String since,
+      @Nullable String asOf,
+      BooleanSupplier isAbandoned,
+      Consumer<MemberStatement> sink) {
+    Runnable termCheck = termGuard.createTermCheck();
     long deadlineNs = createDeadlineNs();
     Runnable checkCaller =
         () -> {
@@ -321,20 +330,25 @@ public final class GatewayService {
             checkAccountCount(owner, accounts.getHeldAmount() + count);
             accounts.acquireMore(count);
           };
-      return new MemberStatement(
-          firstIndex,
-          endIndex,
-          termGuard.logTerm().getAsLong(),
-          StatementReader.readStatement(
-              client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
+      MemberStatement statement =
+          new MemberStatement(
+              firstIndex,
+              endIndex,
+              termGuard.logTerm().getAsLong(),
+              StatementReader.readStatement(
+                  client, owner, firstIndex, endIndex, _ -> {}, checkCaller, onOpenedAccounts));
+      termCheck.run();
+      sink.accept(statement);
     }
   }
 
-  public ReceiptFile getReceipt(String key, boolean provesOutcome) {
-    return termGuard.runInOneTerm(() -> readReceipt(key, provesOutcome));
+  public void getReceipt(String key, boolean provesOutcome, Consumer<ReceiptFile> sink) {
+    try (Quota.Lease lease = receiptBytes.acquireLease(0)) {
+      sink.accept(termGuard.runInOneTerm(() -> readReceipt(key, provesOutcome, lease)));
+    }
   }
 
-  private ReceiptFile readReceipt(String key, boolean provesOutcome) {
+  private ReceiptFile readReceipt(String key, boolean provesOutcome, Quota.Lease lease) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     if (saved.index() >= client.getFloor()) {
@@ -345,6 +359,7 @@ public final class GatewayService {
             .runRead(1, () -> client.lookUp(saved.id()), deadlineNs)
             .orElseThrow(
                 () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()));
+    lease.acquireMore(receipt.getInstruction().getLength());
     return (provesOutcome
             ? reads.runRead(2, () -> client.proveOutcome(receipt), deadlineNs)
             : receipt)

@@ -186,12 +186,12 @@ public final class LogFeeds {
    * Returns a feed page file, without the boundaries before {@code firstEpoch}. It does not wait
    * for new events.
    */
-  public String readFeedPage(int member, String cursor, long firstEpoch) {
+  public void readFeedPage(int member, String cursor, long firstEpoch, Consumer<String> sink) {
     checkMember(member);
     Checks.checkRange("first_epoch", firstEpoch, 0, Limits.MAX_COUNTER);
     MemberFeed feed = new MemberFeed(client, member, parseStart(cursor, 0), NO_END_INDEX);
     try (Quota.Lease _ = feeds.acquireLease(1)) {
-      return awaitRead(feed.readNextPage()).formatJson(firstEpoch);
+      sink.accept(awaitRead(feed.readNextPage()).formatJson(firstEpoch));
     }
   }
 

@@ -191,17 +191,19 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
 
   @Override
   public void getReceipt(GetReceiptRequest request, StreamObserver<GetReceiptResponse> responses) {
-    answerUnary(
+    answerThroughSink(
         GatewayGrpc.getGetReceiptMethod(),
         request,
         responses,
-        service ->
-            GetReceiptResponse.newBuilder()
-                .setReceiptJson(
-                    service
-                        .getReceipt(request.getIdempotencyKey(), request.getProveOutcome())
-                        .formatJson())
-                .build());
+        (service, sink) ->
+            service.getReceipt(
+                request.getIdempotencyKey(),
+                request.getProveOutcome(),
+                receipt ->
+                    sink.accept(
+                        GetReceiptResponse.newBuilder()
+                            .setReceiptJson(receipt.formatJson())
+                            .build())));
   }
 
   @Override
@@ -252,25 +254,32 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
   @Override
   public void getPayments(
       GetPaymentsRequest request, StreamObserver<GetPaymentsResponse> responses) {
-    answerUnary(
+    answerThroughSink(
         GatewayGrpc.getGetPaymentsMethod(),
         request,
         responses,
-        service ->
-            ResponseSplitter.checkUnarySize(
-                Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())),
-                "StreamPayments"));
+        (service, sink) ->
+            service.getPayments(
+                request.getIdempotencyKeysList(),
+                states ->
+                    sink.accept(
+                        ResponseSplitter.checkUnarySize(
+                            Messages.encodeStates(states), "StreamPayments"))));
   }
 
   @Override
   public void getStatement(
       GetStatementRequest request, StreamObserver<GetStatementResponse> responses) {
-    answerUnary(
+    answerThroughSink(
         GatewayGrpc.getGetStatementMethod(),
         request,
         responses,
-        service ->
-            ResponseSplitter.checkUnarySize(readStatement(service, request), "StreamStatement"));
+        (service, sink) ->
+            readStatement(
+                service,
+                request,
+                statement ->
+                    sink.accept(ResponseSplitter.checkUnarySize(statement, "StreamStatement"))));
   }
 
   @Override
@@ -281,10 +290,12 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         request,
         responses,
         (service, sink) ->
-            ResponseSplitter.splitMessage(
-                    Messages.encodeStates(service.getPayments(request.getIdempotencyKeysList())),
-                    GetPaymentsResponse.class)
-                .forEach(sink));
+            service.getPayments(
+                request.getIdempotencyKeysList(),
+                states ->
+                    ResponseSplitter.splitMessage(
+                            Messages.encodeStates(states), GetPaymentsResponse.class)
+                        .forEach(sink)));
   }
 
   @Override
@@ -295,9 +306,12 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         request,
         responses,
         (service, sink) ->
-            ResponseSplitter.splitMessage(
-                    readStatement(service, request), GetStatementResponse.class)
-                .forEach(sink));
+            readStatement(
+                service,
+                request,
+                statement ->
+                    ResponseSplitter.splitMessage(statement, GetStatementResponse.class)
+                        .forEach(sink)));
   }
 
   @Override
@@ -318,14 +332,14 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                     page -> ResponseSplitter.splitLines(page).forEach(sink)));
   }
 
-  private static GetStatementResponse readStatement(
-      GatewayService service, GetStatementRequest request) {
-    return Messages.encodeStatement(
-        service.getStatement(
-            request.getMember(),
-            request.hasSince() ? request.getSince() : null,
-            request.hasAsOf() ? request.getAsOf() : null,
-            () -> Context.current().isCancelled() || Thread.currentThread().isInterrupted()));
+  private static void readStatement(
+      GatewayService service, GetStatementRequest request, Consumer<GetStatementResponse> sink) {
+    service.getStatement(
+        request.getMember(),
+        request.hasSince() ? request.getSince() : null,
+        request.hasAsOf() ? request.getAsOf() : null,
+        () -> Context.current().isCancelled() || Thread.currentThread().isInterrupted(),
+        statement -> sink.accept(Messages.encodeStatement(statement)));
   }
 
   private void answerPaymentFeed(
@@ -355,6 +369,16 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
       Message request,
       StreamObserver<R> responses,
       Function<GatewayService, R> operation) {
+    answerThroughSink(
+        method, request, responses, (service, sink) -> sink.accept(operation.apply(service)));
+  }
+
+  /** Answers a unary call. Its encoded response then counts toward the connections' buffers. */
+  private <R> void answerThroughSink(
+      MethodDescriptor<?, ?> method,
+      Message request,
+      StreamObserver<R> responses,
+      BiConsumer<GatewayService, Consumer<R>> operation) {
     Caller caller = CallerInterceptor.CALLER.get();
     runCall(
         method,
@@ -363,7 +387,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         service -> {
           // The request may follow its headers by any time.
           caller.checkRole();
-          responses.onNext(operation.apply(service));
+          operation.accept(service, responses::onNext);
         });
   }
 

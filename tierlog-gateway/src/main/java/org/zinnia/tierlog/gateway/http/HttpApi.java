@@ -180,7 +180,7 @@ record HttpApi(
     Checks.checkArgument(
         keys.stream().allMatch(Objects::nonNull), "field idempotency_keys contains null");
     caller.checkRole();
-    exchange.sendJson(HttpStatus.OK_200, service.getPayments(keys));
+    service.getPayments(keys, states -> exchange.sendJson(HttpStatus.OK_200, states));
   }
 
   private void getReceipt() {
@@ -189,8 +189,7 @@ record HttpApi(
         prove == null || prove.equals("outcome"),
         "prove is \"%s\", expected outcome",
         String.valueOf(prove));
-    byte[] receipt = service.getReceipt(pathValue, prove != null).formatJson().getBytes(UTF_8);
-    exchange.writeContent(Exchange.JSON_TYPE, receipt, true);
+    service.getReceipt(pathValue, prove != null, receipt -> sendJsonText(receipt.formatJson()));
   }
 
   private void getBalance() {
@@ -214,11 +213,17 @@ record HttpApi(
   }
 
   private void getFeedPage() {
-    String page =
-        service
-            .getFeeds()
-            .readFeedPage(parseMember(), getCursor(), exchange.getQueryNumber(FIRST_EPOCH, 0));
-    exchange.writeContent(Exchange.JSON_TYPE, page.getBytes(UTF_8), true);
+    service
+        .getFeeds()
+        .readFeedPage(
+            parseMember(),
+            getCursor(),
+            exchange.getQueryNumber(FIRST_EPOCH, 0),
+            this::sendJsonText);
+  }
+
+  private void sendJsonText(String json) {
+    exchange.writeContent(Exchange.JSON_TYPE, json.getBytes(UTF_8), true);
   }
 
   private void sendPage(Object page) {
@@ -227,13 +232,12 @@ record HttpApi(
   }
 
   private void getStatement() {
-    exchange.sendJson(
-        HttpStatus.OK_200,
-        service.getStatement(
-            parseMember(),
-            exchange.getQueryText(SINCE),
-            exchange.getQueryText(AS_OF),
-            exchange::isAbandoned));
+    service.getStatement(
+        parseMember(),
+        exchange.getQueryText(SINCE),
+        exchange.getQueryText(AS_OF),
+        exchange::isAbandoned,
+        statement -> exchange.sendJson(HttpStatus.OK_200, statement));
   }
 
   private void getStatus() {
