@@ -2,9 +2,12 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
+import org.zinnia.tierlog.client.key.Pkcs11Signer;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -28,9 +31,24 @@ final class ClientOptions extends MemberOptions {
   }
 
   ClientBuilder newClient(ClientContext context) throws IOException {
+    return newClient(context, /* isLongRunning= */ false);
+  }
+
+  /** A long-running client waits for a failing HSM, and any other only for {@code --timeout-s}. */
+  ClientBuilder newClient(ClientContext context, boolean isLongRunning) throws IOException {
+    return newClient(context, isLongRunning, null);
+  }
+
+  /** See {@link ClientKeys#openSigner(Path, Path)} for {@code pinRejectionFile}. */
+  ClientBuilder newClient(
+      ClientContext context, boolean isLongRunning, @Nullable Path pinRejectionFile)
+      throws IOException {
     Checks.checkRange("--member", member, 0, NodeIds.MAX_ID);
     epochOptions.bootstrapEpochs(context.getEpochs());
-    Signer key = ClientKeys.openSigner(resolveKeyFile());
+    Signer key = ClientKeys.openSigner(resolveKeyFile(), pinRejectionFile);
+    if (key instanceof Pkcs11Signer && !isLongRunning) {
+      key = new TimedSigner(key, Duration.ofSeconds(timeoutS));
+    }
     return context.newClient(member, key, timeoutS * 1000L);
   }
 

@@ -60,7 +60,8 @@ final class EventsCommand implements Callable<Integer> {
       cursor = FeedCursor.createAtBatch(Long.parseLong(start));
     }
     try (ClientContext context = clientOptions.createContext()) {
-      TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      TierlogClient client =
+          clientOptions.newClient(context, isFollowing).setStreams(0, 0).connect().join();
       if (replica != null) {
         client.setReadReplica(replica);
       }

@@ -50,7 +50,8 @@ final class FeedCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     FeedCursor cursor = CursorOption.parseCursor(start);
     try (ClientContext context = clientOptions.createContext()) {
-      TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      TierlogClient client =
+          clientOptions.newClient(context, isFollowing).setStreams(0, 0).connect().join();
       if (replica != null) {
         client.setReadReplica(replica);
       }

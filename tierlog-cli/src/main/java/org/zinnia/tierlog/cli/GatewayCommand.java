@@ -150,7 +150,7 @@ final class GatewayCommand implements Callable<Integer> {
             new Gateway(
                 settings,
                 context,
-                client.newClient(context),
+                client.newClient(context, /* isLongRunning= */ true),
                 readDecryptionSecrets(),
                 auditLog::writeLine)) {
       Runtime.getRuntime()

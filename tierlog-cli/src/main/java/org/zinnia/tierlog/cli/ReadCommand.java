@@ -175,7 +175,8 @@ final class ReadCommand implements Callable<Integer> {
     Checks.checkArgument(receiptFile == null || id != null, "--receipt needs --id");
     Checks.checkArgument(!waitsForOutcome || receiptFile != null, "--wait-outcome needs --receipt");
     try (ClientContext context = clientOptions.createContext()) {
-      TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      TierlogClient client =
+          clientOptions.newClient(context, isFollowing).setStreams(0, 0).connect().join();
       if (replica != null) {
         client.setReadReplica(replica);
       }

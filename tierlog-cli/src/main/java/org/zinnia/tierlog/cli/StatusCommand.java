@@ -56,7 +56,10 @@ final class StatusCommand implements Callable<Integer> {
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client =
           clientOptions
-              .newClient(context)
+              .newClient(
+                  context,
+                  /* isLongRunning= */ false,
+                  metricsFile == null ? null : Path.of(metricsFile + ".rejected-pin"))
               .setReadTimeoutMs(
                   Math.min(clientOptions.timeoutS * 1000L, FreshnessProof.LEASE_DURATION_MS))
               .createStatusClient();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.KeyFile.Kind;
@@ -19,9 +20,17 @@ public final class ClientKeys {
 
   /** Returns the signer of a client key file, which holds a secret or a PKCS #11 URI. */
   public static Signer openSigner(Path file) throws IOException {
+    return openSigner(file, null);
+  }
+
+  /**
+   * For a program that a timer starts. If an HSM rejects the PIN, {@code rejectionFile} records
+   * that, so that later processes do not lock the token with it.
+   */
+  public static Signer openSigner(Path file, @Nullable Path rejectionFile) throws IOException {
     Optional<String> uri = KeyFile.readUri(file);
     return uri.isPresent()
-        ? Pkcs11Signer.open(uri.get())
+        ? Pkcs11Signer.open(uri.get(), rejectionFile)
         : new NativeEd25519Scheme().createSigner(KeyFile.read(file, Kind.CLIENT));
   }
 

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.client.key;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.SmallFiles;
@@ -25,12 +26,10 @@ public final class Pkcs11Signer implements Signer {
   private final Pkcs11Uri uri;
   private final Pkcs11Module module;
   private final Bytes publicKey;
+  private final PinRejection rejection;
 
   /** Null after a failure. */
   private @Nullable Login login;
-
-  /** A token locks after a few wrong PINs, so none is tried twice. */
-  private @Nullable String rejectedPin;
 
   private record Login(Pkcs11Session session, long privateKey, Bytes publicKey) {}
 
@@ -38,11 +37,14 @@ public final class Pkcs11Signer implements Signer {
     private static final long serialVersionUID = 1;
 
     RejectedPinException(Pkcs11Uri uri) {
-      super("token \"%s\" has rejected the PIN in %s".formatted(uri.tokenLabel(), uri.pinFile()));
+      super(
+          "token \"%s\" has rejected the PIN in %s, which is not tried again until that file is written anew"
+              .formatted(uri.tokenLabel(), uri.pinFile()));
     }
   }
 
-  private Pkcs11Signer(Pkcs11Uri uri) throws IOException {
+  private Pkcs11Signer(Pkcs11Uri uri, PinRejection rejection) throws IOException {
+    this.rejection = rejection;
     this.uri = uri;
     this.module = Pkcs11Module.load(uri.modulePath());
     synchronized (module) {
@@ -59,8 +61,12 @@ public final class Pkcs11Signer implements Signer {
    *     token may lock
    */
   public static Pkcs11Signer open(String uri) throws IOException {
+    return open(uri, null);
+  }
+
+  static Pkcs11Signer open(String uri, @Nullable Path rejectionFile) throws IOException {
     try {
-      return new Pkcs11Signer(Pkcs11Uri.parse(uri));
+      return new Pkcs11Signer(Pkcs11Uri.parse(uri), new PinRejection(rejectionFile));
     } catch (RejectedPinException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -116,11 +122,15 @@ public final class Pkcs11Signer implements Signer {
   }
 
   private Login logIn(@Nullable Bytes expectedKey) throws IOException {
+    String pinVersion = PinRejection.readVersion(uri.pinFile());
+    if (rejection.isRejected(pinVersion)) {
+      throw new RejectedPinException(uri);
+    }
     String pin = SmallFiles.readText(uri.pinFile(), "PIN file", MAX_PIN_BYTES).strip();
     Pkcs11Session session = new Pkcs11Session(module, uri.tokenLabel());
     try {
-      if (pin.equals(rejectedPin) || !session.logIn(pin)) {
-        rejectedPin = pin;
+      if (!session.logIn(pin)) {
+        rejection.recordRejection(pinVersion);
         throw new RejectedPinException(uri);
       }
       long privateKey = session.findObject(Pkcs11Session.CKO_PRIVATE_KEY, uri.objectLabel());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -54,9 +55,7 @@ class Pkcs11SignerTest {
     assertThat(ClientKeys.readDecryptionSecrets(directory.resolve("client.key"))).isEmpty();
 
     Files.writeString(directory.resolve("pin"), "000000");
-    Pkcs11Module module = Pkcs11Module.load(Path.of(MODULE));
-    IntStream.range(0, MAX_HANDLE)
-        .forEach(handle -> module.tryCall(Pkcs11Module.Call.CLOSE_SESSION, handle));
+    closeAllSessions();
     CompletableFuture<Bytes> delayed = CompletableFuture.supplyAsync(() -> signer.sign(MESSAGE));
     assertThatThrownBy(() -> delayed.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
     assertThatThrownBy(() -> Pkcs11Signer.open(createUri()))
@@ -66,6 +65,23 @@ class Pkcs11SignerTest {
 
     Files.writeString(directory.resolve("pin"), "482913");
     assertThat(delayed.get(1, TimeUnit.MINUTES)).isEqualTo(signature);
+  }
+
+  /** Bug 1061. The PIN is changed in place, and the file keeps its time, to show any login. */
+  @Test
+  void aRejectedPinFileIsNotTriedByALaterProcessUntilItIsWrittenAnew() throws Exception {
+    Path pinFile = Files.writeString(directory.resolve("other-pin"), "000000");
+    FileTime rejectedTime = Files.getLastModifiedTime(pinFile);
+    String uri = createUri().replace(directory.resolve("pin").toString(), pinFile.toString());
+    Path record = directory.resolve("rejected-pin");
+    closeAllSessions();
+    assertThatThrownBy(() -> Pkcs11Signer.open(uri, record)).hasMessageContaining("has rejected");
+
+    Files.setLastModifiedTime(Files.writeString(pinFile, "482913"), rejectedTime);
+    assertThatThrownBy(() -> Pkcs11Signer.open(uri, record)).hasMessageContaining("has rejected");
+
+    Files.setLastModifiedTime(pinFile, FileTime.fromMillis(rejectedTime.toMillis() + 1000));
+    assertThat(Pkcs11Signer.open(uri, record).sign(MESSAGE).getLength()).isPositive();
   }
 
   /** Bug 652. */
@@ -95,6 +111,12 @@ class Pkcs11SignerTest {
   void namesWhatIsWrongWithAUri(String part, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> Pkcs11Signer.open(createUri().replace(part, replacement)))
         .hasMessageContaining(expectedMessage);
+  }
+
+  private static void closeAllSessions() throws Exception {
+    Pkcs11Module module = Pkcs11Module.load(Path.of(MODULE));
+    IntStream.range(0, MAX_HANDLE)
+        .forEach(handle -> module.tryCall(Pkcs11Module.Call.CLOSE_SESSION, handle));
   }
 
   private static String createUri() {
