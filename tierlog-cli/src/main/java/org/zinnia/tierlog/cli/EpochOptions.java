@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.FreshEpochFetcher;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -40,6 +41,13 @@ final class EpochOptions {
   Epoch fetchConfirmedEpoch(EpochChain epochs) throws IOException {
     checkConfirmed(confirmEpochs(epochs));
     return epochs.getLatestEpoch();
+  }
+
+  /** Like {@link #fetchConfirmedEpoch}, but returns a checkpoint that is newer than the call. */
+  Checkpoint fetchFreshCheckpoint(EpochChain epochs) throws IOException {
+    bootstrapEpochs(epochs);
+    return FreshEpochFetcher.fetchCheckpoint(epochs)
+        .orElseThrow(() -> new IOException(TOO_FEW_ANSWERS));
   }
 
   /** Extends {@code epochs}, and returns whether its log has committed a nonce. */

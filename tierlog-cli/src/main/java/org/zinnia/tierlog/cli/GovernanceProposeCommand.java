@@ -13,12 +13,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.execution.ApplicationMachine;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
@@ -122,7 +124,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Checks.checkRange("--valid-hours", validHours, 1, 366 * 24);
     EpochChain epochs = EpochOptions.createChain(cluster.readGenesis());
-    Epoch epoch = epochOptions.fetchConfirmedEpoch(epochs);
+    long executedHeight = epochOptions.fetchFreshCheckpoint(epochs).executedHeight();
+    Epoch epoch = epochs.getLatestEpoch();
     Configuration current = epoch.getConfiguration();
     int nextVersion = Objects.requireNonNullElse(protocolVersion, current.version());
     int voterCount =
@@ -149,15 +152,21 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             ParameterNames.replaceValues(current.parameters(), parameters),
             protocolVersion,
             createApplication(current.application(), jar));
-    // The summary checks the settings of the built-in ledger.
-    if (proposal.application() != null && proposal.application().jarSha256() != null) {
-      SettlementLedger.checkSettings(current, current.applyProposal(proposal), loader);
-    }
-    // An application that has stopped execution may fail or hang here too.
-    if (proposal.application() != null && !isRetroactive) {
-      SchemaTable.checkUpgrade(
-          loadSchema(current, cluster.resolveApplications()),
-          loadSchema(current.applyProposal(proposal), loader));
+    boolean changesMembers = !proposal.changedMembers().isEmpty() || !removedMembers.isEmpty();
+    if (proposal.application() != null || changesMembers) {
+      Configuration next = current.applyProposal(proposal);
+      // The summary checks the settings of the built-in ledger.
+      if (next.application().jarSha256() != null
+          && (proposal.application() != null
+              || !selectJarInput(next).equals(selectJarInput(current)))) {
+        SettlementLedger.checkSettings(current, next, loader);
+      }
+      if (isRetroactive) {
+        checkCertifiedSchema(epochs, executedHeight, loadSchema(next, loader));
+      } else if (proposal.application() != null) {
+        SchemaTable.checkUpgrade(
+            loadSchema(current, cluster.resolveApplications()), loadSchema(next, loader));
+      }
     }
     ProposalFile content =
         new ProposalFile(
@@ -192,10 +201,31 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     return new ApplicationSpec(settings, selectsBuiltInLedger ? null : jarSha256, isRetroactive);
   }
 
+  /**
+   * A retroactive upgrade follows the application of the certified state. A later one has stopped
+   * execution before it declared anything, and might fail or hang here too.
+   */
+  private void checkCertifiedSchema(EpochChain epochs, long executedHeight, Schema next)
+      throws IOException {
+    if (executedHeight == 0) {
+      return;
+    }
+    List<Checkpoint> boundaries =
+        epochs.getBoundaries(epochs.getLatestEpoch().getNumber()).stream()
+            .map(OrderCertificate::checkpoint)
+            .toList();
+    Configuration certified =
+        epochs.getEpoch(0).getConfiguration().advanceTo(executedHeight, boundaries);
+    SchemaTable.checkUpgrade(loadSchema(certified, cluster.resolveApplications()), next);
+  }
+
+  private static ApplicationConfiguration selectJarInput(Configuration configuration) {
+    return ApplicationMachine.convertConfiguration(configuration, configuration.application());
+  }
+
   private static Schema loadSchema(Configuration configuration, ApplicationLoader loader) {
     return SettlementLedger.loadFactory(configuration.application(), loader)
-        .createApplication(
-            ApplicationMachine.convertConfiguration(configuration, configuration.application()))
+        .createApplication(selectJarInput(configuration))
         .getSchema();
   }
 

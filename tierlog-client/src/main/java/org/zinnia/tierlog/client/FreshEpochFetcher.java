@@ -3,7 +3,9 @@ package org.zinnia.tierlog.client;
 import io.grpc.ManagedChannel;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,6 +14,7 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
@@ -43,8 +46,13 @@ public final class FreshEpochFetcher {
    * Blocks, and returns whether the log of {@code epochs} has committed a nonce during the call.
    */
   public static boolean fetchCurrent(EpochChain epochs) {
+    return fetchCheckpoint(epochs).isPresent();
+  }
+
+  /** Like {@link #fetchCurrent}, but returns the checkpoint that certifies the nonce. */
+  public static Optional<Checkpoint> fetchCheckpoint(EpochChain epochs) {
     if (!BoundaryFetcher.fetchLatest(epochs)) {
-      return false;
+      return Optional.empty();
     }
     Nonce nonce = Nonce.draw(new SecureRandom());
     long blockTimeoutMs = epochs.getLatestEpoch().getParameters().blockTimeoutMs();
@@ -55,13 +63,15 @@ public final class FreshEpochFetcher {
         callCount = MAX_CONCURRENT_CALLS) {
       long callStartMs = ClusterAccess.getNowMs();
       try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-        threads.invokeAny(
-            BoundaryFetcher.shuffleAddresses(epochs.getLatestEpoch().getConfiguration(), Set.of())
-                .stream()
-                .limit(callCount)
-                .map(address -> Executors.callable(() -> proveFreshness(epochs, address, nonce)))
-                .toList());
-        return true;
+        return Optional.of(
+            threads.invokeAny(
+                BoundaryFetcher.shuffleAddresses(
+                        epochs.getLatestEpoch().getConfiguration(), Set.of())
+                    .stream()
+                    .limit(callCount)
+                    .<Callable<Checkpoint>>map(
+                        address -> () -> proveFreshness(epochs, address, nonce))
+                    .toList()));
       } catch (ExecutionException e) {
         LOGGER.log(System.Logger.Level.DEBUG, "no proof of freshness: " + e.getCause());
         if (ClusterAccess.getNowMs() - callStartMs >= MIN_COMMIT_WAIT_MS) {
@@ -74,10 +84,10 @@ public final class FreshEpochFetcher {
         break;
       }
     }
-    return false;
+    return Optional.empty();
   }
 
-  private static void proveFreshness(EpochChain epochs, Address address, Nonce nonce) {
+  private static Checkpoint proveFreshness(EpochChain epochs, Address address, Nonce nonce) {
     ManagedChannel channel = BoundaryFetcher.openChannel(address, _ -> true);
     try {
       ProveFreshnessResponse response =
@@ -97,6 +107,7 @@ public final class FreshEpochFetcher {
               && order.certificate().getView().getTerm() == epochs.getLatestTerm(),
           "the certificate of epoch %d is not of the log of the known boundaries",
           epoch);
+      return order.checkpoint();
     } finally {
       channel.shutdownNow();
     }

@@ -26,6 +26,7 @@ import org.zinnia.tierlog.application.Table;
  */
 public final class CounterApplication implements Application, ApplicationFactory {
   static final int POISON = 100;
+  static final String REFUSED_MEMBER = "refused";
   private static final Table COUNTER = new Table(0, "counter", Long.BYTES);
   private static final OutcomeCode COUNTED = OutcomeCode.createSuccess(0, "counted");
   private static final OutcomeCode RECOUNTED = OutcomeCode.createSuccess(200, "recounted");
@@ -58,6 +59,14 @@ public final class CounterApplication implements Application, ApplicationFactory
   @Override
   public Application createApplication(ApplicationConfiguration configuration) {
     return this;
+  }
+
+  @Override
+  public void checkConfiguration(
+      ApplicationConfiguration current, ApplicationConfiguration proposed) {
+    if (proposed.members().getLast().name().equals(REFUSED_MEMBER)) {
+      throw new IllegalArgumentException("the jar refuses that member");
+    }
   }
 
   @Override
