@@ -42,6 +42,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.KeyFile.Kind;
+import org.zinnia.tierlog.protocol.crypto.Passphrase;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
 /**
@@ -120,6 +121,7 @@ public final class KeyGenerator {
       throws IOException {
     Member source =
         MemberDescriptorFile.read(resolveDescriptorFile(sourceDirectory), crypto.bls()).member();
+    checkPassphrase(sourceDirectory);
     boolean rotatesReplicaKeys = changes.contains(KeyChange.ROTATE_REPLICA_KEYS);
     Map<Kind, Bytes> secrets = new EnumMap<>(Kind.class);
     for (Kind kind : List.of(Kind.VOTE, Kind.REPLY)) {
@@ -150,6 +152,21 @@ public final class KeyGenerator {
       clientKeys.retireEarlierClientKeys();
     }
     return writeKeyDirectory(keyDirectory, profile, secrets, certificate, clientKeys, crypto);
+  }
+
+  /** A rotation may read no earlier key, and would then replace encrypted keys by plain ones. */
+  private static void checkPassphrase(Path sourceDirectory) throws IOException {
+    if (Passphrase.readConfigured() != null) {
+      return;
+    }
+    for (Kind kind : Kind.values()) {
+      Path file = kind.resolveFile(sourceDirectory);
+      Checks.checkArgument(
+          !Files.isReadable(file) || !KeyFile.isEncrypted(file),
+          "key file %s is encrypted: set %s to the file with its passphrase, so that the new keys are encrypted too",
+          file,
+          Passphrase.FILE_VARIABLE);
+    }
   }
 
   /** Returns the public key's file in the directory of a governance key. */
