@@ -95,6 +95,18 @@ public final class ApplicationMachine implements StateMachine {
     }
   }
 
+  /** Like {@link #callRuntime}, for a call whose exception may quote an instruction. */
+  private <T> T callInBlock(Function<ApplicationRuntime, T> call) {
+    ApplicationRuntime started = callRuntime(Function.identity());
+    try {
+      return call.apply(started);
+    } catch (OutOfMemoryError e) {
+      throw e;
+    } catch (Exception | Error e) {
+      throw new ApplicationFailedException(e.getClass().getName(), new RedactedException(e));
+    }
+  }
+
   private ApplicationRuntime startRuntime() {
     ApplicationSpec spec = Objects.requireNonNullElse(override, configuration.application());
     ApplicationConfiguration converted = convertConfiguration(configuration, spec);
@@ -104,6 +116,7 @@ public final class ApplicationMachine implements StateMachine {
             converted,
             Objects.requireNonNull(idleState),
             this::logException);
+    started.setProtocolVersion(configuration.version());
     runtime = started;
     idleState = null;
     started.beginBlock(timestampMs, logSize);
@@ -129,7 +142,7 @@ public final class ApplicationMachine implements StateMachine {
       LOGGER.log(
           System.Logger.Level.ERROR,
           "Rolled back " + call + ", after application exception number " + exceptionCount,
-          exception);
+          new RedactedException(exception));
     }
   }
 
@@ -153,7 +166,7 @@ public final class ApplicationMachine implements StateMachine {
 
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
-    return callRuntime(current -> current.executeRun(firstIndex, member, instructions));
+    return callInBlock(current -> current.executeRun(firstIndex, member, instructions));
   }
 
   /** A signed record may be ordered after an upgrade, so only execution can make this check. */
@@ -184,7 +197,7 @@ public final class ApplicationMachine implements StateMachine {
 
   @Override
   public void endBlock() {
-    events.addAll(callRuntime(ApplicationRuntime::endBlock));
+    events.addAll(callInBlock(ApplicationRuntime::endBlock));
   }
 
   @Override

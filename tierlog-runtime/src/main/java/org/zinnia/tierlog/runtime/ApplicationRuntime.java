@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.runtime;
 
+import java.lang.reflect.UndeclaredThrowableException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
@@ -54,6 +56,7 @@ public final class ApplicationRuntime {
   private Instance instance;
   private long timestampMs;
   private long logSize;
+  private boolean rollsBackCheckedExceptions = true;
 
   /** Stays true after a call that has thrown. */
   private boolean hasUnfinishedCall;
@@ -73,6 +76,11 @@ public final class ApplicationRuntime {
     this.state = new MerkleState(snapshot);
     this.prefetcher = state::addPrefetch;
     this.instance = createInstance(configuration);
+  }
+
+  /** Selects the rules of a protocol version other than the latest. */
+  public void setProtocolVersion(int version) {
+    rollsBackCheckedExceptions = version >= ProtocolVersion.CHECKED_EXCEPTIONS;
   }
 
   private Instance createInstance(ApplicationConfiguration configuration) {
@@ -165,7 +173,8 @@ public final class ApplicationRuntime {
     int length = instruction.payload().limit();
     try {
       instance.application.prefetchRows(instruction, prefetcher);
-    } catch (RuntimeException _) {
+    } catch (Exception e) {
+      checkRollback(e);
       // A hint cannot affect an outcome, and execution reports the same fault.
     }
     instruction.payload().clear().limit(length).order(ByteOrder.BIG_ENDIAN);
@@ -178,7 +187,7 @@ public final class ApplicationRuntime {
     try {
       outcome = instance.application.executeInstruction(instruction, context);
       instance.declarations.checkOutcome(outcome);
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       reportException(instruction.index(), e);
       outcome = OutcomeCode.APPLICATION_ERROR;
     }
@@ -195,7 +204,7 @@ public final class ApplicationRuntime {
     try {
       instance.application.onRejection(instruction, outcome, instance.context);
       instance.context.commitOnlyEvents();
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       reportException(instruction.index(), e);
       instance.context.rollBackTransaction();
     }
@@ -209,7 +218,7 @@ public final class ApplicationRuntime {
     try {
       instance.application.endBlock(context);
       context.commitTransaction();
-    } catch (RuntimeException e) {
+    } catch (Exception e) {
       reportException(FeedEvent.NO_INDEX, e);
       context.rollBackTransaction();
     }
@@ -236,7 +245,8 @@ public final class ApplicationRuntime {
   }
 
   /** Reflection and futures wrap an {@link Error}, which must stop execution all the same. */
-  private void reportException(long index, RuntimeException exception) {
+  private void reportException(long index, Exception exception) {
+    checkRollback(exception);
     Throwable cause = exception;
     for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
       if (cause instanceof Error error) {
@@ -244,7 +254,18 @@ public final class ApplicationRuntime {
       }
       cause = cause.getCause();
     }
-    exceptionListener.onException(index, exception);
+    exceptionListener.onException(
+        index,
+        exception instanceof RuntimeException unchecked
+            ? unchecked
+            : new UndeclaredThrowableException(exception));
+  }
+
+  /** Kotlin, Scala and Lombok let a checked exception out of a method that declares none. */
+  private void checkRollback(Exception exception) {
+    if (!rollsBackCheckedExceptions && !(exception instanceof RuntimeException)) {
+      throw new UndeclaredThrowableException(exception);
+    }
   }
 
   private void beginCall() {

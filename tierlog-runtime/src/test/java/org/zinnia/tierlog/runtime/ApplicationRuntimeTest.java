@@ -9,6 +9,7 @@ import static org.zinnia.tierlog.runtime.ScriptedApplication.NUMBERS;
 import static org.zinnia.tierlog.runtime.ScriptedApplication.REJECTED;
 import static org.zinnia.tierlog.runtime.ScriptedApplication.createSubmissions;
 
+import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,11 +27,14 @@ import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
@@ -159,6 +163,65 @@ class ApplicationRuntimeTest {
     assertThatThrownBy(() -> executeOne(runtime)).isInstanceOf(OutOfMemoryError.class);
     assertThatThrownBy(runtime::createSnapshot).hasMessageContaining("execution has stopped");
     assertThatThrownBy(() -> executeOne(runtime)).hasMessageContaining("execution has stopped");
+  }
+
+  /** Bug 1049: a checked exception stopped execution on every replica. */
+  @ParameterizedTest
+  @ValueSource(strings = {"prefetchRows", "executeInstruction", "onRejection", "endBlock"})
+  void aCheckedExceptionIsRolledBackFromProtocolVersion5(String throwingMethod) {
+    Schema schema = new ScriptedApplication((_, _) -> REJECTED).getSchema();
+    Application application =
+        new Application() {
+          @Override
+          public Schema getSchema() {
+            return schema;
+          }
+
+          @Override
+          public void prefetchRows(Instruction instruction, Prefetcher prefetcher) {
+            throwIn("prefetchRows");
+          }
+
+          @Override
+          public OutcomeCode executeInstruction(Instruction instruction, BlockContext context) {
+            context.getState().putLong(NUMBERS, 0, 1);
+            throwIn("executeInstruction");
+            return REJECTED;
+          }
+
+          @Override
+          public void onRejection(
+              Instruction instruction, OutcomeCode outcome, BlockContext context) {
+            throwIn("onRejection");
+          }
+
+          @Override
+          public void endBlock(BlockContext context) {
+            throwIn("endBlock");
+          }
+
+          @SuppressWarnings("unchecked")
+          private <T extends Exception> void throwIn(String method) throws T {
+            if (method.equals(throwingMethod)) {
+              throw (T) new EOFException();
+            }
+          }
+        };
+    ApplicationRuntime current = createRuntime(application);
+    ApplicationRuntime earlier = createRuntime(application);
+    earlier.setProtocolVersion(4);
+    Hash digest = current.createSnapshot().getDigest();
+
+    executeOne(current);
+    current.endBlock();
+
+    assertThat(current.createSnapshot().getDigest()).isEqualTo(digest);
+    assertThatThrownBy(
+            () -> {
+              executeOne(earlier);
+              earlier.endBlock();
+            })
+        .hasRootCauseInstanceOf(EOFException.class);
   }
 
   @Test

@@ -5,8 +5,14 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.execution.ApplicationFailedException;
 import org.zinnia.tierlog.execution.BlockRunner;
@@ -16,54 +22,99 @@ import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
  * Keeps a block that ends the process, as by exhausting the heap, from doing so at every start. The
  * replica must stay up, so that governance can replace the application.
  *
- * <p>A marker file exists while the replica executes a block that was committed but uncertified at
- * its start. A start that finds the file deletes it, and refuses that block once.
+ * <p>A marker file exists while the replica executes one of its first uncertified blocks. A start
+ * that finds the file deletes it. A kill leaves the same file, so a block is refused only once it
+ * has ended two processes, and only for a delay, which grows with each further one.
  */
 final class CrashLoopGuard implements BlockRunner {
   private static final String FILE_NAME = "executing-height";
+
+  /**
+   * The block's identity, and how many processes it has ended before. Release 0.4.0 has no count.
+   */
+  private static final Pattern MARKER = Pattern.compile("(\\d+ \\d+)(?: (\\d{1,9}))?");
+
+  /** A process that ends at once may lose its last commits, and commit them again after a start. */
+  private static final int MAX_LOST_COMMIT_COUNT = 64;
+
+  private static final int MIN_CRASH_COUNT = 2;
+
+  private static final List<Duration> RETRY_DELAYS =
+      Stream.of(5, 20, 60).map(Duration::ofMinutes).toList();
 
   private final Path markerFile;
   private final BlockRunner delegate;
   private final LogStore log;
   private final LongSupplier certifiedHeight;
-  private final long startHeight;
+  private final LongSupplier nanoClock;
+  private final long lastGuardedHeight;
   private String crashedBlock = "";
+  private int crashCount;
+  private boolean isRetryDue;
+
+  /** Empty until {@link #crashedBlock} is refused. */
+  private OptionalLong retryAtNs = OptionalLong.empty();
 
   CrashLoopGuard(
-      Path dataDirectory, BlockRunner delegate, LogStore log, LongSupplier certifiedHeight)
+      Path dataDirectory,
+      BlockRunner delegate,
+      LogStore log,
+      LongSupplier certifiedHeight,
+      LongSupplier nanoClock)
       throws IOException {
     this.markerFile = dataDirectory.resolve(FILE_NAME);
     this.delegate = delegate;
     this.log = log;
     this.certifiedHeight = certifiedHeight;
-    this.startHeight = log.getCommittedHeight();
+    this.nanoClock = nanoClock;
+    this.lastGuardedHeight = log.getCommittedHeight() + MAX_LOST_COMMIT_COUNT;
     if (Files.exists(markerFile)) {
-      crashedBlock = Files.readString(markerFile, StandardCharsets.ISO_8859_1);
+      Matcher marker = MARKER.matcher(Files.readString(markerFile, StandardCharsets.ISO_8859_1));
+      if (marker.matches()) {
+        crashedBlock = marker.group(1);
+        crashCount = 1 + (marker.group(2) == null ? 0 : Integer.parseInt(marker.group(2)));
+      }
       Files.delete(markerFile);
     }
   }
 
+  /** Returns true once, when the delay of a refused block is over. */
+  boolean pollRetry() {
+    if (retryAtNs.isEmpty() || nanoClock.getAsLong() - retryAtNs.getAsLong() < 0) {
+      return false;
+    }
+    retryAtNs = OptionalLong.empty();
+    isRetryDue = true;
+    return true;
+  }
+
   @Override
   public void runBlock(long height, Runnable task, BooleanSupplier isObsolete) {
-    if (height > startHeight || height <= certifiedHeight.getAsLong()) {
+    if (height > lastGuardedHeight || height <= certifiedHeight.getAsLong()) {
       delegate.runBlock(height, task, isObsolete);
       return;
     }
     // After a retroactive upgrade, the same height runs another application.
     String block = height + " " + RetroactiveUpgrade.listUpgrades(log.getBoundaries()).size();
-    if (block.equals(crashedBlock)) {
-      crashedBlock = "";
+    if (block.equals(crashedBlock) && crashCount >= MIN_CRASH_COUNT && !isRetryDue) {
+      Duration delay =
+          RETRY_DELAYS.get(Math.min(crashCount - MIN_CRASH_COUNT, RETRY_DELAYS.size() - 1));
+      retryAtNs = OptionalLong.of(nanoClock.getAsLong() + delay.toNanos());
       throw new ApplicationFailedException(
-          "the previous process ended while it executed this block, as it does when the application exhausts the heap; a restart tries again",
+          "the previous process ended while it executed this block, as it does when the application exhausts the heap; the replica tries again in %d min, or after a restart"
+              .formatted(delay.toMinutes()),
           null);
     }
     try {
-      Files.writeString(markerFile, block);
+      Files.writeString(markerFile, block + " " + (block.equals(crashedBlock) ? crashCount : 0));
+      // An Error ends the process, so it leaves the file.
       try {
         delegate.runBlock(height, task, isObsolete);
-      } finally {
+      } catch (RuntimeException e) {
         Files.delete(markerFile);
+        throw e;
       }
+      Files.delete(markerFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

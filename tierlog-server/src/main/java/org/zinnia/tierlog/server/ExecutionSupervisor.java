@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.execution.BlockRunner;
 import org.zinnia.tierlog.execution.ExecutionFailure;
 import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -33,6 +32,7 @@ final class ExecutionSupervisor implements AutoCloseable {
   private final ProtocolThread protocol;
   private final Lifecycle lifecycle;
   private final ApplicationThread applicationThread;
+  private final CrashLoopGuard guard;
   private final LogExecutor executor;
   private volatile Set<Hash> installedJars = Set.of();
 
@@ -53,9 +53,13 @@ final class ExecutionSupervisor implements AutoCloseable {
     this.protocol = protocol;
     this.lifecycle = lifecycle;
     this.applicationThread = new ApplicationThread(lifecycle);
-    BlockRunner guarded =
+    this.guard =
         new CrashLoopGuard(
-            config.dataDirectory(), applicationThread, store, this::getCertifiedHeight);
+            config.dataDirectory(),
+            applicationThread,
+            store,
+            this::getCertifiedHeight,
+            System::nanoTime);
     this.executor =
         new LogExecutor(
             genesis,
@@ -63,7 +67,7 @@ final class ExecutionSupervisor implements AutoCloseable {
             store,
             () -> new SettlementLedger(genesis, jars),
             summary -> protocol.queueEvent(replica -> replica.onExecuted(summary)),
-            guarded);
+            guard);
     updateInstalledJars();
   }
 
@@ -97,9 +101,10 @@ final class ExecutionSupervisor implements AutoCloseable {
     boolean isNewlyCertified =
         getCertifiedHeight() >= failure.height() && retriedHeight < failure.height();
     if (isNewlyCertified
+        || guard.pollRetry()
         || (failure.cause().getCause() instanceof MissingJarException missing
             && hasJar(missing.getJarSha256()))) {
-      retriedHeight = failure.height();
+      retriedHeight = isNewlyCertified ? failure.height() : retriedHeight;
       LOGGER.log(System.Logger.Level.INFO, "executing height " + failure.height() + " again");
       executor.restartExecution();
       return true;

@@ -160,7 +160,7 @@ class ApplicationLabTest {
   @CsvSource({
     "loop, has not returned within",
     "heap, the previous process ended",
-    "hook, the hook is faulty",
+    "hook, CounterApplication.endBlock",
     "migration, the migration is faulty"
   })
   void governanceReplacesAJarThatHasStoppedExecution(String fault, String expectedCause)
@@ -205,7 +205,17 @@ class ApplicationLabTest {
   void anUpgradeNeedsItsJarAndHistoryKeepsTheOldOne() throws Exception {
     foundLab("first");
     runClient("read", "--balance 0:0").assertInvalidInput("needs the built-in ledger");
+    Path newcomer = directory.resolve("newcomer");
+    runCommand(
+            "keygen --dir %s --name %s --region local --peer-address 127.0.0.2:1 --client-address 127.0.0.2:2",
+            newcomer, CounterApplication.REFUSED_MEMBER)
+        .assertSuccess();
+    runCommand(
+            "governance propose --lab %s --out %s/proposal --add-member %s/member.json",
+            getLab(), newcomer, newcomer)
+        .assertInvalidInput("the jar refuses that member");
     proposeJar("schema", "").assertInvalidInput("an earlier version declared");
+    proposeJar("schema", "--retroactive").assertInvalidInput("an earlier version declared");
     proposeJar("none", "").assertSuccess();
     String files = signProposal("none");
     ApplicationDirectory jars =

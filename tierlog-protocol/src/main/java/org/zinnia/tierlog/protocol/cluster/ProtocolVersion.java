@@ -50,6 +50,9 @@ public final class ProtocolVersion {
   /** The first version whose gateways refuse a pacs.008 with a key that is dated ahead. */
   public static final int MESSAGE_KEY_DATES = 5;
 
+  /** From this version on, an application's checked exception is rolled back like any other. */
+  public static final int CHECKED_EXCEPTIONS = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 
