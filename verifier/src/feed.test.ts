@@ -151,3 +151,39 @@ test("takes bytes with an invalid account id for no transfer", () => {
     assert.equal(parseInstruction(encodeTransfer(payee)), undefined);
   }
 });
+
+// Bug 1022. testdata/plan-feed/README.md describes the test data.
+test("after a recovery plan, continues only a cursor that the plan has kept", () => {
+  const planGenesis = readTestData("../plan-feed/genesis") as Genesis;
+  const verifyAfterPlan = (name: string, cursor: string) =>
+    new FeedVerifier(planGenesis).verifyPage(readTestData(`../plan-feed/${name}`) as FeedPage, {
+      member: 1,
+      cursor,
+    });
+
+  const { events, nextCursor } = verifyAfterPlan("kept", "0:1:0");
+  assert.deepEqual(
+    events.map((event) => event.position),
+    [1n, 2n],
+  );
+  const term = BigInt(nextCursor.replace("0:3:0@", ""));
+  for (const [name, position] of [
+    ["replaced", "0:2:0"],
+    ["index", "2"],
+  ] as const) {
+    assert.throws(
+      () => verifyAfterPlan(name, position),
+      new RegExp(`resume at the cursor 1@${term}$`),
+    );
+    assert.throws(
+      () => verifyAfterPlan(name, `${position}@${term - 1n}`),
+      /resume at the cursor 0@/,
+    );
+    assert.throws(
+      () => verifyAfterPlan(name, `${position}@${term + 1n}`),
+      /before the cursor's term/,
+    );
+    assert.equal(verifyAfterPlan(name, `${position}@${term}`).events.length, 1);
+    assert.equal(verifyAfterPlan(name, `${position}@current`).events.length, 1);
+  }
+});
