@@ -16,6 +16,7 @@ import {
 } from "./encoding.js";
 
 const FIRST_VERSION_WITH_LEARNERS = 4;
+const MIN_COMMITTEE_SIZE = 4;
 const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3 };
 const MAX_MEMBERS = 1000;
 
@@ -210,6 +211,20 @@ export function readNextEpoch(decoder: Decoder) {
   };
 }
 
+/** The record that activates learners adds voters if the others are too few for its committees. */
+function addsLearners(epoch: Epoch, record: ReturnType<typeof readRecord> | undefined): boolean {
+  if (record === undefined || epoch.protocolVersion >= FIRST_VERSION_WITH_LEARNERS) {
+    return true;
+  }
+  const remainingIds = [...epoch.members.keys()].filter(
+    (id) => !record.removedMembers.includes(id),
+  );
+  return (
+    (record.protocolVersion ?? epoch.protocolVersion) >= FIRST_VERSION_WITH_LEARNERS &&
+    remainingIds.length >= MIN_COMMITTEE_SIZE * record.committeeCount
+  );
+}
+
 /** `next` must come from a verified boundary, whose quorum has checked its change. */
 export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEpoch>): Epoch {
   const protocolVersion = next.record?.protocolVersion ?? epoch.protocolVersion;
@@ -228,7 +243,7 @@ export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEp
   const switchedIds = [...standbys].filter(([, standby]) => standby.isPrimary).map(([id]) => id);
   switchedIds.forEach(switchSites);
   for (const [id, member] of next.record?.changedMembers ?? []) {
-    const isVoter = members.has(id) || protocolVersion < FIRST_VERSION_WITH_LEARNERS;
+    const isVoter = members.has(id) || !addsLearners(epoch, next.record);
     (isVoter ? members : learners).set(id, member);
   }
   for (const { id, description } of next.record?.changedObservers ?? []) {

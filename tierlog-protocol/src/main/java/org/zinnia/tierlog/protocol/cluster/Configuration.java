@@ -170,10 +170,7 @@ public record Configuration(
   public Configuration applyProposal(GovernanceProposal proposal) {
     checkFollowedBy(proposal);
     Integer nextVersion = proposal.protocolVersion();
-    Membership.Role firstRole =
-        Objects.requireNonNullElse(nextVersion, version) >= ProtocolVersion.LEARNERS
-            ? Membership.Role.LEARNER
-            : Membership.Role.VOTER;
+    Membership.Role firstRole = selectFirstRole(proposal);
     List<Membership> next = new ArrayList<>(memberships);
     for (MemberChange change : proposal.changedMembers()) {
       if (change.id() == next.size()) {
@@ -210,6 +207,24 @@ public record Configuration(
         next,
         Objects.requireNonNullElse(proposal.application(), application),
         observers.applyProposal(proposal));
+  }
+
+  /**
+   * Returns the role of the members that {@code proposal} adds. Release 0.3.0 counted them as
+   * voters when it ordered the record that activates learners, and release 0.4.0 then made them
+   * learners. Where that left too few voters, no block followed under 0.4.0, and they vote.
+   */
+  private Membership.Role selectFirstRole(GovernanceProposal proposal) {
+    if (version >= ProtocolVersion.LEARNERS) {
+      return Membership.Role.LEARNER;
+    }
+    long remainingCount =
+        listVoters().stream().filter(id -> !proposal.removedMembers().contains(id)).count();
+    return Objects.requireNonNullElse(proposal.protocolVersion(), version)
+                >= ProtocolVersion.LEARNERS
+            && remainingCount >= (long) Limits.MIN_MEMBERS * proposal.committeeCount()
+        ? Membership.Role.LEARNER
+        : Membership.Role.VOTER;
   }
 
   /** Rejects a proposal that was made for another configuration. */

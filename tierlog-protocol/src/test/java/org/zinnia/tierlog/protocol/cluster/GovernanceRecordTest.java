@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +66,28 @@ class GovernanceRecordTest {
             new GovernanceRecord(createProposal(FIRST, List.of(), List.of(5)), valid.signature())
                 .findFault(FIRST, 0))
         .contains("do not match");
+  }
+
+  /** Bug 1108. */
+  @Test
+  void theRecordThatActivatesLearnersAddsVotersOnlyIfTheOthersAreTooFew() {
+    Genesis genesis = FIRST.getGenesis();
+    Configuration released =
+        Epoch.createFirst(
+                new Genesis("test", Hash.ZERO, 1, genesis.parameters(), genesis.members(), 3),
+                CRYPTO)
+            .getConfiguration();
+    List<MemberChange> added = List.of(new MemberChange(MEMBER_COUNT, createMember(MEMBER_COUNT)));
+    Function<List<Integer>, List<Integer>> listVotersAfter =
+        removed ->
+            released
+                .applyProposal(
+                    new GovernanceProposal(
+                        1, EXPIRY_MS, added, removed, 1, genesis.parameters(), 4))
+                .listVoters();
+
+    assertThat(listVotersAfter.apply(List.of(4, 5, 6))).containsExactly(0, 1, 2, 3);
+    assertThat(listVotersAfter.apply(List.of(3, 4, 5, 6))).containsExactly(0, 1, 2, 7);
   }
 
   @Test
