@@ -115,8 +115,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     return version >= ProtocolVersion.BUNDLE_REVOCATION
         ? Optional.empty()
         : Optional.of(
-            "the cluster runs protocol version %d, and the gateway waits until governance activates version %d"
-                .formatted(version, ProtocolVersion.BUNDLE_REVOCATION));
+            "the cluster runs protocol version %d, and the gateway waits until governance activates version %d; its key table is %s"
+                .formatted(
+                    version,
+                    ProtocolVersion.BUNDLE_REVOCATION,
+                    keys.isUpToDate() ? "complete" : "not complete yet"));
   }
 
   public boolean isWriter() {
@@ -162,6 +165,8 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     if (versionFailure.isPresent()) {
       LOGGER.log(Logger.Level.WARNING, "not ready, because " + versionFailure.get());
       while (!termination.isDone() && findVersionFailure().isPresent()) {
+        // Reading the history now keeps it out of the outage that follows the activation.
+        updateTableIfDue(CheckpointSource.NONE);
         waitForEvent(PING_INTERVAL, termination);
       }
       return;

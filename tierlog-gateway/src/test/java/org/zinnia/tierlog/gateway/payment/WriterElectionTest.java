@@ -32,6 +32,7 @@ import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
 import org.zinnia.tierlog.gateway.writer.WriterElection;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -61,7 +62,7 @@ class WriterElectionTest {
 
   @AfterEach
   void stopCluster() throws Exception {
-    stalledCall.cancel(false);
+    stalledCall.completeExceptionally(new TimeoutException());
     List.copyOf(runningGateways).reversed().forEach(ModelGateway::stopGateway);
     context.close();
     cluster.close();
@@ -143,6 +144,36 @@ class WriterElectionTest {
     }
     assertThat(getGeneration()).isEqualTo(3);
     first.waitForGeneration(3);
+  }
+
+  /** Bug 1063. */
+  @Test
+  void readsTheHistoryWhileItWaitsForItsProtocolVersion() throws Exception {
+    ModelProcess earlier = new ModelProcess(log, new MemoryKeyTable(), new Random(1));
+    earlier.start(StreamSet.createWritable(ModelLog.MEMBER), Duration.ofHours(1));
+    assertThat(earlier.trySubmit(List.of(Payments.createPayment("a", 1)))).isPresent();
+    earlier.drainSubmissions();
+    Genesis genesis = cluster.getGenesis();
+    context.close();
+    context =
+        new ClientContext(
+            new Genesis(
+                "old",
+                genesis.seed(),
+                genesis.committeeCount(),
+                genesis.parameters(),
+                genesis.members(),
+                3),
+            CRYPTO,
+            1);
+
+    ModelGateway early = new ModelGateway();
+    while (!early.election.findFailure().orElseThrow().endsWith("is complete")) {
+      Thread.sleep(10);
+    }
+
+    assertThat(early.table.findPayments(List.of("a"))).containsKey("a");
+    assertThat(getGeneration()).isOne();
   }
 
   /** Bug 1082. */
