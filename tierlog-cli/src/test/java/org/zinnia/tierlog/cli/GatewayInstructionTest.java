@@ -16,8 +16,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
@@ -267,6 +269,25 @@ class GatewayInstructionTest {
         .flatMap(line -> Json.MAPPER.readTree(line).path("payments").valueStream())
         .findFirst()
         .orElseThrow();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1010: only a gateway's bundles are bound to an application",
+      withExceptions = AssertionError.class)
+  void aJarDoesNotExecuteAnSdkPaymentThatItsUpgradeHasOvertaken() throws Exception {
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
+      PreparedSubmission payment =
+          client.prepare(
+              new Transfer(new AccountId(0, 0), new AccountId(1, 0), 1, Bytes.EMPTY).toBytes());
+
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+      long index = payment.send().join().getIndex();
+
+      assertThat(client.getOutcomeCode(index).join().name()).isEqualTo("wrong_application");
+    }
   }
 
   /** Bug 730. */

@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -18,6 +20,27 @@ class BoundaryFetcherTest {
     EpochChain epochs = new EpochChain(new SigningCluster(4, 1).getEpoch());
 
     assertThat(BoundaryFetcher.fetchBoundaries(epochs, new Address("bank_1.invalid", 1))).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1109: holders are recognised only by the certificates of the known boundary",
+      withExceptions = AssertionError.class)
+  void countsHoldersThatHaveSinceRotatedTheirCertificates() throws Exception {
+    try (FakeCluster cluster = FakeCluster.createWithLongTimeouts()) {
+      // The last boundary that an old build can decode lists other certificates than they present.
+      for (int member = 1; member < FakeCluster.MEMBER_COUNT; member++) {
+        cluster.listOtherCertificate(member);
+      }
+      EpochChain epochs =
+          new EpochChain(Epoch.createFirst(cluster.getGenesis(), FakeCluster.CRYPTO));
+      cluster.copyLog().getBoundaries().forEach(epochs::addBoundary);
+
+      long holderCount = BoundaryFetcher.countBoundaryHolders(epochs);
+
+      Checks.checkState(holderCount > 0, "member 0 has not answered");
+      assertThat(holderCount).isGreaterThan(1);
+    }
   }
 
   /** Bug 672. */

@@ -212,6 +212,16 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   public void replaceDecryptionKey(int member, Bytes secret) {
+    changeKeys(member, null, CRYPTO.ed25519().createSigner(secret).getPublicKey());
+  }
+
+  /** Lists a certificate for {@code member} that its replica does not present. */
+  void listOtherCertificate(int member) {
+    changeKeys(member, Bytes.encodeUtf8("certificate " + member), null);
+  }
+
+  /** A null argument keeps that key. */
+  private void changeKeys(int member, Bytes certificate, Bytes encryptionKey) {
     Member old = log.getLatest().epoch.getConfiguration().getMember(member);
     changeMember(
         member,
@@ -223,12 +233,12 @@ public final class FakeCluster implements AutoCloseable {
             old.voteKey(),
             old.possessionProof(),
             old.replyKey(),
-            old.tlsCertificate(),
+            certificate == null ? old.tlsCertificate() : certificate,
             old.clientKeys(),
             old.accountCount(),
             old.openingBalance(),
             old.governanceKey(),
-            CRYPTO.ed25519().createSigner(secret).getPublicKey()));
+            encryptionKey == null ? old.encryptionKey() : encryptionKey));
   }
 
   private void changeMember(int member, Member changed) {
