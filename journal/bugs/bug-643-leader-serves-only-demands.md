@@ -17,6 +17,6 @@
 Splitting the demands' half between both flows doubled the inclusion deadline of large bundles, and four censoring leaders then cost 6.5 s instead of 4.2 s (one simulated run).
 
 **Tests.** `StarvingLeaderTest`, which also replaces `ThroughputWatchTest`. One case of that has no successor: a leader at 0.5 MB/s in a lane without earlier load
-was replaced after 30 s. A correct leader on a link of 20 Mbit/s is as slow, and an overload must not depose it.
+was replaced after 30 s. A correct leader on a link of 20 Mbit/s is as slow, and an overload must not depose it. That case is now an [expected failure](bug-62-gradual-slowdown.md).
 
 **Limit.** A liar may hold a member to half of an equal share of the lane, or the lane to half of its recent peak, which decays in 14 s ([bug 62](bug-62-limits-against-coalitions.md)).

@@ -26,6 +26,10 @@ public enum Lie {
   CLEAR_SIGNERS((context, next) -> new LaneOverfiller(context, next, /* clearsSigners= */ true)),
   FORGE_BATCHES((context, next) -> new BatchForger(context, next, BatchForger.Mode.BUNDLES)),
   FORGE_BACKLOG((context, next) -> new BatchForger(context, next, BatchForger.Mode.BACKLOG)),
+  /** Tuned to the decay of the recent peak. Only the simulator runs it. */
+  THROTTLE_LANE((context, next) -> new LaneThrottler(context, next, /* claimsOverload= */ false)),
+  /** The same, excused by overload notices. Only the simulator runs it. */
+  CLAIM_OVERLOAD((context, next) -> new LaneThrottler(context, next, /* claimsOverload= */ true)),
   FLOOD(Flooder::new);
 
   @SuppressWarnings("ImmutableEnumChecker") // A constructor reference has no state.

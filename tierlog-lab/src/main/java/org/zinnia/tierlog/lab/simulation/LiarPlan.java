@@ -40,7 +40,13 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
     // A flood takes far longer to simulate than a scenario does, and has its own runs.
     lies.remove(Lie.FLOOD);
     // These only cost time, and are measured at full load.
-    lies.removeAll(List.of(Lie.DELAY_TO_DEADLINES, Lie.CLAIM_HUBS, Lie.FALSIFY_OVERLOAD));
+    lies.removeAll(
+        List.of(
+            Lie.DELAY_TO_DEADLINES,
+            Lie.CLAIM_HUBS,
+            Lie.FALSIFY_OVERLOAD,
+            Lie.THROTTLE_LANE,
+            Lie.CLAIM_OVERLOAD));
     // These move many megabytes, or need a cluster of one lane, and have their own runs.
     lies.removeAll(
         List.of(Lie.OVERFILL_LANE, Lie.CLEAR_SIGNERS, Lie.FORGE_BATCHES, Lie.FORGE_BACKLOG));

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.mempool.entry;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -30,6 +32,9 @@ final class StreamRouter {
   /** The time between a stream's moves doubles from a target delay, at most this often. */
   private static final int MAX_MOVE_DOUBLING_COUNT = 5;
 
+  /** A backlog in a slow log is shown to the validators after this many target delays. */
+  private static final int LASTING_BACKLOG_TARGET_DELAYS = 8;
+
   private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
@@ -41,6 +46,9 @@ final class StreamRouter {
   private final CreditSender sender;
   private final LaneSelector selector;
   private final HedgeTimer timer;
+  private final Map<Integer, Backlog> backlogsByLane = new HashMap<>();
+
+  private record Backlog(long firstSeenMs, long lastSeenMs) {}
 
   StreamRouter(
       StepClock clock,
@@ -95,6 +103,7 @@ final class StreamRouter {
    * an earlier restart has not helped leaves the lane.
    */
   void onLeaderChange(Lane lane, List<PendingStream> streams) {
+    backlogsByLane.remove(lane.getIndex());
     selector.resetLane(lane);
     selector.rankLanes();
     for (PendingStream stream : streams) {
@@ -129,6 +138,7 @@ final class StreamRouter {
     int hedgeCount = 0;
     for (PendingStream stream : streams) {
       Lane lane = lanes.get(stream.getLane());
+      checkLastingBacklog(stream, lane);
       if (lane.isSuspended()) {
         assignStream(stream);
       } else if (stream.isDraining() && stream.getSentCost() == 0) {
@@ -159,6 +169,30 @@ final class StreamRouter {
     if (stream.hasSendableBundle()
         && load.getLaneRate(lane.getIndex()) < load.getMinBackloggedRate()) {
       sender.switchPath(lane, clock.getNowMs() - 2L * timing.targetDelayMs(), random);
+    }
+  }
+
+  /** A leader can lower the recent peak, and feign congestion, so this depends on neither. */
+  private void checkLastingBacklog(PendingStream stream, Lane lane) {
+    long nowMs = clock.getNowMs();
+    boolean hasBacklog =
+        stream.hasSendableBundle()
+            || (stream.findUnbatchedBundle() != null
+                && stream.getUnbatchedMs(nowMs) > timing.minHedgeDelayMs());
+    if (!hasBacklog
+        || progress.isInOutage()
+        || lane.getLeader() == outbox.getSelf()
+        || !load.isBelowSustainedRate(lane.getIndex())) {
+      return;
+    }
+
+    long recentMs = nowMs - 2L * timing.targetDelayMs();
+    Backlog previous = backlogsByLane.get(lane.getIndex());
+    long firstSeenMs =
+        previous == null || previous.lastSeenMs() < recentMs ? nowMs : previous.firstSeenMs();
+    backlogsByLane.put(lane.getIndex(), new Backlog(firstSeenMs, nowMs));
+    if (nowMs - firstSeenMs > (long) LASTING_BACKLOG_TARGET_DELAYS * timing.targetDelayMs()) {
+      sender.switchPath(lane, recentMs, random);
     }
   }
 

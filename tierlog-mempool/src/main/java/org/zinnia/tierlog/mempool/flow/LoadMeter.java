@@ -22,6 +22,9 @@ public final class LoadMeter {
   /** The rate that is assumed for an idle lane. */
   static final double MIN_COST_PER_MS = 250;
 
+  /** A peak may be a burst, and a failed third lowers the capacity, so only this part counts. */
+  private static final double SUSTAINED_PEAK_SHARE = 0.25;
+
   /** Covers the small bundles that one client seals until the first of them is in a batch. */
   private static final long MIN_CREDIT = 24 << 10;
 
@@ -63,6 +66,9 @@ public final class LoadMeter {
 
   /** The highest recent rate of all lanes together. */
   private double peakRate;
+
+  /** The highest {@link #peakRate} of this epoch. It does not decay, so leaders cannot lower it. */
+  private double epochPeakRate;
 
   private double windowShare;
   private long congestionEndMs = Long.MIN_VALUE;
@@ -160,6 +166,8 @@ public final class LoadMeter {
     recentCost += blockCost;
     usualCost += blockCost;
     peakRate = Math.max(peakRate, recentCost / Math.max(recentMs, timing.targetDelayMs()));
+    epochPeakRate = Math.max(epochPeakRate, peakRate);
+
     double burstCost = getBurstCost();
     for (MemberLoad load : memberLoads.values()) {
       double balance = load.shareBalance + (double) blockShareCost / memberCount;
@@ -182,6 +190,11 @@ public final class LoadMeter {
    */
   public double getMinBackloggedRate() {
     return Math.max(MIN_COST_PER_MS, peakRate) / recentLaneCosts.length / 2;
+  }
+
+  /** Returns whether both the lane and the mean lane are too slow to excuse a lasting backlog. */
+  public boolean isBelowSustainedRate(int lane) {
+    return getLaneLoad(lane) * recentLaneCosts.length < SUSTAINED_PEAK_SHARE * epochPeakRate;
   }
 
   /** Returns what the lane orders in {@link Timing#orderWindowMs} at its present rate. */

@@ -37,6 +37,10 @@ final class ThroughputWatch {
   private final long maxMemberCost;
   private final Deadline nextCheck;
   private final Deadline verdictExpiry;
+  private final LastingBacklog lastingBacklog;
+
+  /** How long an entry replica may take to try every validator. */
+  private final long rotationMs;
 
   /** The unbatched bundles, in the order in which they were sent. */
   private final Deque<WatchedBundle> bundles = new ArrayDeque<>();
@@ -77,6 +81,8 @@ final class ThroughputWatch {
     this.maxMemberCost = MAX_WATCHED_COST / epoch.getValidators().getSize();
     this.nextCheck = new Deadline(clock);
     this.verdictExpiry = new Deadline(clock);
+    this.rotationMs = (long) lane.getCommittee().getSize() * timing.grantLifetimeMs();
+    this.lastingBacklog = new LastingBacklog(clock, timing, load, lane.getIndex(), rotationMs);
     this.sequences = new BatchedSequences(counters);
   }
 
@@ -115,6 +121,7 @@ final class ThroughputWatch {
     batchedBundles.clear();
     branchTip = null;
     lagMs = 0;
+    lastingBacklog.reset();
     verdictExpiry.expire();
   }
 
@@ -128,6 +135,7 @@ final class ThroughputWatch {
    * every validator.
    */
   boolean pollSlowness(@Nullable VerifiedBundle demand) {
+    boolean isOldestLate = false;
     boolean hasWork = !bundles.isEmpty() || (lane.isCommitOverdue() && !batchedBundles.isEmpty());
     if (hasWork && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
       removeBatchedBundles();
@@ -135,8 +143,12 @@ final class ThroughputWatch {
         queueingFactor = 2;
       }
       if (!bundles.isEmpty() && checkOldestBundle(bundles.getFirst())) {
-        verdictExpiry.restart((long) lane.getCommittee().getSize() * timing.grantLifetimeMs());
+        verdictExpiry.restart(rotationMs);
       }
+      isOldestLate = !bundles.isEmpty() && isLate(bundles.getFirst());
+    }
+    if (lastingBacklog.pollBacklog(isOldestLate)) {
+      verdictExpiry.restart(rotationMs);
     }
     return !verdictExpiry.hasExpired();
   }
@@ -153,6 +165,11 @@ final class ThroughputWatch {
     double waitedMs = serviceClock.measureElapsedMs(oldest.start());
     return (lagMs > timing.targetDelayMs() && waitedMs > timing.minHedgeDelayMs())
         || waitedMs > queueingFactor * oldest.queueingMs() + timing.targetDelayMs();
+  }
+
+  private boolean isLate(WatchedBundle bundle) {
+    return clock.getNowMs() - bundle.sentMs()
+        > timing.minHedgeDelayMs() + Timing.computeChunkingMs((int) bundle.cost());
   }
 
   private void removeBatchedBundles() {
