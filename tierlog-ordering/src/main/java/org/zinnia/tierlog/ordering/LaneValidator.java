@@ -178,7 +178,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       // left.
       return isRequired ? createEmptyPayload(parent) : null;
     }
-    if (!lane.getCutLimit().mayPropose(parent, engine.getView(), Limits.MAX_BATCH_BYTES)) {
+    if (!mayPropose(parent, Limits.MAX_BATCH_BYTES)) {
       return isRequired ? createEmptyPayload(parent) : null;
     }
 
@@ -197,11 +197,16 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public @Nullable Payload createEmptyPayload(ProposalRef parent) {
     // Empty batches are exempt from the leader's windows.
-    if (!lane.getCutLimit().mayPropose(parent, engine.getView(), 0)) {
+    if (!mayPropose(parent, 0)) {
       return null;
     }
     proposedBody = BatchBody.EMPTY;
     return proposedBody.getBatch();
+  }
+
+  private boolean mayPropose(ProposalRef parent, int bodyBytes) {
+    return lane.getCutLimit()
+        .mayPropose(parent, engine.getView(), engine.getHighestCertificate(), bodyBytes);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.dissemination.lane;
 
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -14,8 +15,9 @@ public final class CutLimit {
   private static final int MAX_CUT_WINDOWS = 2;
 
   /**
-   * This fraction of a window takes only the first batch of each view, without bundles. A leader
-   * that inherits a full lane can thus always commit it, and a liar uses up one header in a view.
+   * This fraction of a window takes only empty batches that lead to a commit. A leader that
+   * inherits a full lane can thus commit it, and a liar that reveals no commit uses up two headers
+   * in a view.
    */
   private static final int RESERVE_WINDOW_DIVISOR = 4;
 
@@ -39,21 +41,34 @@ public final class CutLimit {
 
   /** Returns whether a validator may vote for a held {@code batch} at the present ordered tip. */
   public boolean mayCertify(Proposal batch) {
-    return hasRoom(
-        batch.getParent(),
-        batch.getView(),
-        HeldBatch.computeSize(batch),
-        batch.getBatch().byteCount() == 0);
+    boolean mayUseReserve =
+        batch.getBatch().byteCount() == 0
+            && leadsToCommit(batch.getParent(), batch.getView(), batch.getJustify());
+    return hasRoom(batch.getParent(), HeldBatch.computeSize(batch), mayUseReserve);
   }
 
   /** Returns whether any child of {@code parent} with up to {@code bodyBytes} may be certified. */
-  public boolean mayPropose(ProposalRef parent, View view, int bodyBytes) {
-    return hasRoom(parent, view, MAX_HEADER_BYTES + bodyBytes, bodyBytes == 0);
+  public boolean mayPropose(
+      ProposalRef parent, View view, QuorumCertificate justify, int bodyBytes) {
+    return hasRoom(
+        parent,
+        MAX_HEADER_BYTES + bodyBytes,
+        bodyBytes == 0 && leadsToCommit(parent, view, justify));
   }
 
-  private boolean hasRoom(ProposalRef parent, View view, long size, boolean isEmpty) {
+  /**
+   * Returns whether a child of {@code parent} starts its view, or the votes for it commit {@code
+   * parent}. A validator that has lost its disk sends no commit votes, so the first alone may not
+   * suffice.
+   */
+  private boolean leadsToCommit(ProposalRef parent, View view, QuorumCertificate justify) {
     Proposal previous = chain.getProposal(parent);
-    boolean mayUseReserve = isEmpty && (previous == null || view.isAbove(previous.getView()));
+    return previous == null
+        || view.isAbove(previous.getView())
+        || justify.getProposal().equals(parent);
+  }
+
+  private boolean hasRoom(ProposalRef parent, long size, boolean mayUseReserve) {
     return chain.getSize(parent) + size <= maxCutBytes - (mayUseReserve ? 0 : reserveBytes);
   }
 }

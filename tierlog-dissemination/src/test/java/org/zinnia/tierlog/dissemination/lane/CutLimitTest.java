@@ -29,14 +29,15 @@ class CutLimitTest {
     addBatch(View.FIRST, Limits.MAX_BATCH_BYTES);
     addBatch(View.FIRST, Limits.MAX_BATCH_BYTES);
 
-    assertThat(limit.mayPropose(chain.getNewest(), View.FIRST, Limits.MAX_BATCH_BYTES)).isTrue();
+    assertThat(limit.mayPropose(chain.getNewest(), View.FIRST, genesis, Limits.MAX_BATCH_BYTES))
+        .isTrue();
   }
 
   @Test
   void leadersThatFillTheLaneLeaveEachSuccessorRoomForAnOrderableCommit() {
     for (int round = 0; round < 400; round++) {
       View view = new View(round, 0);
-      assertThat(limit.mayPropose(chain.getNewest(), view, 0)).isTrue();
+      assertThat(limit.mayPropose(chain.getNewest(), view, genesis, 0)).isTrue();
       for (int byteCount = Limits.MAX_BATCH_BYTES; byteCount > 0; byteCount /= 2) {
         addWhileCertified(view, byteCount);
       }
@@ -45,6 +46,25 @@ class CutLimitTest {
       assertThat(chain.getProposal(chain.getNewest()).getView()).isEqualTo(view);
       assertThat(limit.fitsCut(chain.getRoot(), chain.getNewest())).isTrue();
     }
+  }
+
+  /** Validators that have lost their disks send no commit votes. */
+  @Test
+  void aFullLaneHasRoomForAChildThatCommitsItsCertifiedParent() {
+    addWhileCertified(View.FIRST, Limits.MAX_BATCH_BYTES);
+    addWhileCertified(View.FIRST, 0);
+    View view = new View(1, 0);
+    Proposal first = createBatch(view, 0);
+    chain.add(0, first, 0, List.of());
+    QuorumCertificate justify =
+        new QuorumCertificate(first.createVoteStatement(), genesis.signature());
+
+    assertThat(limit.mayPropose(first.getRef(), view, genesis, 0)).isFalse();
+    assertThat(limit.mayPropose(first.getRef(), view, justify, 0)).isTrue();
+    assertThat(
+            limit.mayCertify(
+                new Proposal(view, first.getRef(), justify, List.of(), new Batch(Hash.ZERO, 0))))
+        .isTrue();
   }
 
   @Test
