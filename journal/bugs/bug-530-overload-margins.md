@@ -71,3 +71,8 @@ Each cell is one simulated run on `cdcb553b` with the changes named, as goodput 
 | No shortened request timeouts in an overload | 16.5, 16.5 and 15.1 MB/s with seeds 2, 3 and 6. No gain, and a forged overload notice would have helped withholding relays |
 
 [Stress results](../../docs/reference/stress.md#results) has the figures of real processes. They still show an occasional deposed leader or moved client, which was not traced.
+
+## Open: slow machines
+
+`FlowControlTest.overloadOfSlowMachinesDeposesNoLeader` is expected to fail. It gives 28 simulated members of 20 MB/s five times their sustainable load for 20 s.
+Seeds 1 to 5 deposed 3, 2, 0, 2 and 1 correct leaders. The causes were not traced, and need not be those on real processes.

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backlogs and overload on machines with limited CPU, with clients that hedge. */
 class FlowControlTest {
@@ -47,6 +48,25 @@ class FlowControlTest {
 
     assertThat(result.goodputMegabytesPerS()).isGreaterThan(0.9 * SUSTAINABLE_MEGABYTES_PER_S);
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
+  }
+
+  /** It ends at the first run with a leader change, which most seeds have. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 530: an overload of slow machines deposes correct leaders",
+      withExceptions = AssertionError.class)
+  void overloadOfSlowMachinesDeposesNoLeader() {
+    LoadScenario scenario =
+        new LoadScenario(
+            28, 4, LoadScenario.CONTINENTAL, 4, 20, 33, LoadFault.parse("overload_5x"), 4, 20, 0);
+
+    for (long seed = 1; seed <= 8; seed++) {
+      LoadResult result = new LoadSimulation(scenario, seed).runLoad();
+
+      assertThat(result.deposedHonestLaneLeaderCount() + result.deposedHonestTopLeaderCount())
+          .as("seed %d", seed)
+          .isZero();
+    }
   }
 
   /** Bug 63: validators held a leader to a rate that its lane had never carried. */

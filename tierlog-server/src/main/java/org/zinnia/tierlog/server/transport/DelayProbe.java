@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.transport;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -68,9 +69,12 @@ final class DelayProbe {
     previousMinDifferenceNs = Long.MAX_VALUE;
   }
 
-  /** Runs before {@code connection} takes the queued frames. */
+  /**
+   * Runs before {@code connection} takes the queued frames. An observer gets no probe: no vote
+   * waits for it, and by asking for data it could become the only peer whose answers count.
+   */
   void sendIfDue(Connection connection) {
-    if (!egress.isProbing()) {
+    if (!egress.isProbing() || NodeIds.isObserver(peer)) {
       return;
     }
     long nowNs = System.nanoTime();

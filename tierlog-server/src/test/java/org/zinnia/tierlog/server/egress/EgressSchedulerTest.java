@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scheduler in virtual time, in front of a FIFO link whose speed it does not know. */
 class EgressSchedulerTest implements EgressScheduler.Timer {
@@ -30,6 +31,7 @@ class EgressSchedulerTest implements EgressScheduler.Timer {
   private final Set<Integer> probedPeers = new HashSet<>();
   private long nowNs;
   private long linkIdleNs;
+  private int largeReceiverCount = PEER_COUNT;
   private double linkBytesPerS = 12.5e6;
 
   /**
@@ -73,6 +75,28 @@ class EgressSchedulerTest implements EgressScheduler.Timer {
     List.of(0, 1).forEach(peer -> falseDelaysNs.put(peer, claimedDelayMs * MS));
 
     followersGetMostOfTheSpareCapacityAndLeaveAShortQueue(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1107: a member that alone gets large transfers decides their median",
+      withExceptions = AssertionError.class)
+  void aLyingMemberThatAloneGetsLargeTransfersHasNoEffect() {
+    falseDelaysNs.put(0, 1000 * MS);
+    largeReceiverCount = 1;
+    startFollowers(0, 4);
+    runLoad(10, 0.01);
+
+    assertThat(runLoad(20, 0.01).backgroundShare()).isGreaterThan(0.5);
+  }
+
+  @Test
+  void aCorrectMemberThatAloneGetsLargeTransfersHasNoEffect() {
+    largeReceiverCount = 1;
+    startFollowers(0, 4);
+    runLoad(10, 0.01);
+
+    assertThat(runLoad(20, 0.01).backgroundShare()).isGreaterThan(0.5);
   }
 
   @Test
@@ -175,7 +199,7 @@ class EgressSchedulerTest implements EgressScheduler.Timer {
     scheduleTask(
         () -> {
           probedPeers.remove(peer);
-          scheduler.onDelaySample(peer, true, sentNs, excessNs);
+          scheduler.onDelaySample(peer, peer < largeReceiverCount, sentNs, excessNs);
         },
         delayNs + ROUND_TRIP_MS * MS);
   }
