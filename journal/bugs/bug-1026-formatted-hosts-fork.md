@@ -8,6 +8,8 @@
 
 **Designs that were dropped before any code.** Making the disk stale at the first certificate does not help while no running replica knows one. It would also make each slow founder announce its start to all members.
 
+**Two gaps,** found by an independent model tester. An emptied disk completed the roll call of three formatted ones, so a stale disk that knows no certificate no longer answers. And an import into a formatted directory copied nothing, so it now marks that directory as lost first.
+
 **Test.** `FormattedDiskTest`.
 
-**Cost.** A founding waits for its last member. A late founder cannot complete a stalled bare quorum without a plan. Release 0.4.0 cannot open a directory that has the flag.
+**Cost.** A founding waits for its last member, which must have formatted. A late founder cannot complete a stalled bare quorum without a plan. Release 0.4.0 cannot open a directory that has the flag.

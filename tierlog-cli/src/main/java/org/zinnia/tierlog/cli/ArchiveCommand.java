@@ -82,6 +82,10 @@ final class ArchiveCommand {
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
         store.compareMark(new MarkFile(config, clusterId));
+        if (store.getRecoveredState().marker().isUnconfirmed()) {
+          // The archive shows that the cluster has run.
+          var _ = store.markRestored();
+        }
         // The history may be far larger than the data directory's volume. But archiving to the
         // source would rename its later segments, which differ from the new ones.
         Optional<Archiver> archiver =

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.storage.ArchiveLocation;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -62,6 +63,33 @@ class ArchiveCommandTest {
       runCommand("%s", command).assertSuccess();
 
       assertThat(readFileSizes(logDirectory)).isEqualTo(expected);
+    }
+  }
+
+  /** Bug 1026: it imported nothing, and the formatted disks then started a second log. */
+  @Test
+  void anImportFillsADirectoryThatWasFormattedByMistake(@TempDir Path directory)
+      throws IOException {
+    try (ReleasedCluster cluster = new ReleasedCluster(directory)) {
+      ReplicaConfig config = cluster.readConfig(0);
+      Files.move(config.dataDirectory(), directory.resolve("lost"));
+      try (Stream<Path> files = Files.walk(directory)) {
+        for (Path mark :
+            files.filter(file -> file.getFileName().toString().startsWith("mark-0-")).toList()) {
+          Files.delete(mark);
+        }
+      }
+      DataDirectory.formatWithMark(
+          config, GenesisFile.read(config.genesisFile()), /* allowsAbsentFounders= */ false);
+
+      assertThat(
+              runCommand(
+                      "archive import --json --config %s/bank-0/replica.toml --archive %s",
+                      directory, config.archive().location())
+                  .parseJson()
+                  .get("imported_block_count")
+                  .asLong())
+          .isPositive();
     }
   }
 

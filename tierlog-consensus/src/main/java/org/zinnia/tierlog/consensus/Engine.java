@@ -635,11 +635,20 @@ public final class Engine {
   private void onRollCall(int sender, RollCall call) {
     onProgress(sender, call.progress());
     if (rollCallResponder.isAggregator(sender, pacemaker.getRound())) {
-      rollCallResponder.onRollCall(sender, call.getStatement());
+      if (!mayHaveLostWholeLog()) {
+        rollCallResponder.onRollCall(sender, call.getStatement());
+      }
       recovery.onRollCall(sender);
     } else {
       peers.send(sender, new Report(getProgress()));
     }
+  }
+
+  /** Its answer to a roll call would tell formatted disks that the cluster has never run. */
+  private boolean mayHaveLostWholeLog() {
+    return recovery.getStage() == RecoveryStage.STALE
+        && validators.getEngine().isTopLayer()
+        && highest.getProposal().height() == 0;
   }
 
   private void onTimeoutVote(int sender, TimeoutVote timeoutVote) {

@@ -33,6 +33,8 @@ class FormattedDiskTest {
     cluster.getMachines().forEach(Machine::killProcess);
     List<Machine> formatted = Fixtures.getMachines(cluster, 0, 1, 2);
     formatted.forEach(Machine::formatDisk);
+    // A message in flight would show the new processes that they have signed before.
+    cluster.getScheduler().runFor(2000);
 
     formatted.forEach(Machine::startProcess);
     cluster.getScheduler().runFor(WAIT_MS);
@@ -41,6 +43,18 @@ class FormattedDiskTest {
     cluster.getSite(3).startProcess();
     assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
     new ProgressResumes(cluster).waitUntilSaved();
+  }
+
+  @Test
+  void anEmptyDiskDoesNotConfirmThatTheLogIsEmpty() {
+    Cluster cluster = createFormattedCluster(SPEC);
+    cluster.getSite(3).wipeDisk();
+
+    cluster.getMachines().forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(WAIT_MS);
+
+    assertThat(cluster.getCommittedHeight()).isZero();
+    assertThat(new SimulatedOperators(cluster).recoverTopLayer()).as("needs a plan").isTrue();
   }
 
   @Test
