@@ -6,6 +6,8 @@
 
 **Fix.** `IntactPrefixReader.findEndHeight`: the replica offers its log up to the damaged end if its certified state is above every missing block, and otherwise up to the first missing one.
 
+**A second cause.** The damaged replica exited when the plan's term began, with the only copy of whatever its peers had yet to backfill. It now defers that check, and only serves, until it has sent no snapshot or batch for two minutes. Two wrong guesses: a timeout of 30 s after a batch was too short, since a backfill first stalls at the lost block. And peers ignored every answer that ran into the discarded blocks, so answers now end before them.
+
 **Test.** `DamagedSourceTest`.
 
-**Cost.** None known. Not measured.
+**Cost.** A damaged source exits about two minutes later. Not measured.

@@ -400,10 +400,19 @@ public final class Replica {
     if (NodeIds.isObserver(identity.getLatestId())) {
       runtime.demoteToFollower();
     }
-    if (terms.followLatestTerm(runtime.getTopLayer())) {
+    if (!isTermCheckDeferred() && terms.followLatestTerm(runtime.getTopLayer())) {
       sync.getSnapshotFetcher().cancelTransfer(getEpoch());
       sync.getFollower().cancelDownloads();
     }
+  }
+
+  /**
+   * A replica exits once it finds that a plan has discarded its damaged blocks. It may have the
+   * only copy of the history below them, so it first lets its peers copy that, and does nothing
+   * else.
+   */
+  private boolean isTermCheckDeferred() {
+    return isRestoringTip && terms.hasUncheckedTerm() && sync.getServer().isSupplyingBackfill();
   }
 
   private void applyRecoveryPlan() {
@@ -567,7 +576,7 @@ public final class Replica {
   private void restoreTip() {
     terms.getExchange().poll();
     sync.pollServers();
-    if (!terms.getOwnLogCheck().isTipChecked()) {
+    if (terms.hasUncheckedTerm() || !terms.getOwnLogCheck().isTipChecked()) {
       // The detached blocks and the stored state may be of a discarded log.
       return;
     }
@@ -636,8 +645,10 @@ public final class Replica {
   }
 
   private void onSyncMessage(int sender, SyncMessage message) {
-    CertifiedSnapshot snapshot =
-        terms.getFilter().isDiscarded(message) ? null : sync.onMessage(sender, message, runtime);
+    boolean isIgnored =
+        terms.getFilter().isDiscarded(message)
+            || (isTermCheckDeferred() && !(message instanceof SyncMessage.Request));
+    CertifiedSnapshot snapshot = isIgnored ? null : sync.onMessage(sender, message, runtime);
     if (snapshot != null && terms.isGivenUp(snapshot, runtime)) {
       sync.getSnapshotFetcher().replaceSource();
     } else if (snapshot != null) {

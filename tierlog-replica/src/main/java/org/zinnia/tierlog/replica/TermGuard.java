@@ -111,6 +111,11 @@ final class TermGuard {
     return true;
   }
 
+  /** Returns whether a plan's term is known, with which the log has yet to be compared. */
+  boolean hasUncheckedTerm() {
+    return epochs.getLatestTerm() != checkedTerm;
+  }
+
   /** Keeps a verified plan unless it has one of a later term, and returns whether it does. */
   boolean acceptPlan(RecoveryPlan plan) {
     return witness.acceptPlan(plan);

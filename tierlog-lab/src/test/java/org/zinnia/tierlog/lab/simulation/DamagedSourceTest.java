@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -11,13 +12,18 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Bug 1027: the only disk has damage near its end, and has lost an executed block too. */
 class DamagedSourceTest {
+  /** The backfill outlasts the plan's wait. */
+  private static final int BACKFILL_BYTES_PER_SECOND = 44 << 10;
+
   private final Cluster cluster =
-      Fixtures.startCluster(SnapshotCluster.createSpec(4, 1, 32 << 20), _ -> List.of(), 0);
+      Fixtures.startCluster(
+          SnapshotCluster.createSpec(4, 1, BACKFILL_BYTES_PER_SECOND), _ -> List.of(), 0);
   private final Machine survivor = cluster.getSite(0);
   private final List<Machine> emptied = Fixtures.getMachines(cluster, 1, 2, 3);
 
@@ -44,11 +50,14 @@ class DamagedSourceTest {
 
     SimulatedOperators operators = new SimulatedOperators(cluster);
     operators.submitPlan(operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER));
-    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS - 1000);
-    survivor.killProcess();
-    cluster.getScheduler().runFor(30_000);
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
+    assertThat(emptied)
+        .allMatch(
+            machine ->
+                machine.getStatus().isActive() && machine.getStatus().missingBlockCount() > 32);
+    assertThatThrownBy(() -> cluster.getScheduler().runFor(600_000))
+        .isInstanceOf(DiscardedLogException.class);
 
-    assertThat(emptied).allMatch(machine -> machine.getStatus().isActive());
     for (CommittedBlock block : intact) {
       assertThat(emptied)
           .allMatch(

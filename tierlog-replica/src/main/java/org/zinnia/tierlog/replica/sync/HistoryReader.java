@@ -26,6 +26,7 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -263,7 +264,10 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
           height <= store.getContiguousHeight(height - 1)
               ? findIntactBlock(height)
               : store.getSalvage().findBlock(height);
-      if (block == null) {
+      // A peer ignores a whole answer that has a discarded block.
+      if (block == null
+          || epochs.isDiscarded(
+              block.proposal().getEngine().epoch(), new Rank(block.proposal().getView(), height))) {
         break;
       }
       int start = blocks.size();

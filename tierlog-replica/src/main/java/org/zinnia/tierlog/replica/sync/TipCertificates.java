@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -14,21 +14,21 @@ public final class TipCertificates {
   /** Covers the commits between a read of the log and its answer. */
   private static final int RETAINED_BLOCKS = 16;
 
-  private final NavigableMap<Long, QuorumCertificate> certificatesByHeight =
-      new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, QuorumCertificate> certificatesByHeight = new TreeMap<>();
 
   /** Adds {@code certificate} if it names the committed {@code block}. */
-  public void addCertificate(ProposalRef block, @Nullable QuorumCertificate certificate) {
+  public synchronized void addCertificate(
+      ProposalRef block, @Nullable QuorumCertificate certificate) {
     if (certificate != null && certificate.getProposal().equals(block)) {
       certificatesByHeight.put(block.height(), certificate);
     }
   }
 
-  public void onCommitted(long height) {
+  public synchronized void onCommitted(long height) {
     certificatesByHeight.headMap(height - RETAINED_BLOCKS).clear();
   }
 
-  public @Nullable QuorumCertificate findCertificate(ProposalRef block) {
+  public synchronized @Nullable QuorumCertificate findCertificate(ProposalRef block) {
     QuorumCertificate certificate = certificatesByHeight.get(block.height());
     return certificate != null && certificate.getProposal().equals(block) ? certificate : null;
   }
