@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -166,6 +168,32 @@ class ObserverTest {
     cluster.getSite(SECONDARY).startProcess();
 
     waitUntil(() -> cluster.getSite(SECONDARY).getStatus().isActive());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1054: a standby's disk is untrusted until its own process is promoted",
+      withExceptions = AssertionError.class)
+  void aBareQuorumResumesWithAStandbyThatHasRestartedDuringItsPromotion() {
+    startCluster();
+    cluster.getSite(3).killProcess();
+    cluster.getScheduler().runFor(5000);
+    Machine standby = cluster.getSite(SECONDARY);
+    standby.wipeDisk();
+    standby.startProcess();
+    cluster.getScheduler().runFor(10_000);
+    standby.requestPromotion();
+    cluster.getScheduler().runFor(10);
+    standby.killProcess();
+    Checks.checkState(
+        cluster
+            .getScheduler()
+            .runUntil(() -> cluster.getVotingSite(PRIMARY).equals(standby), TIMEOUT_MS),
+        "the switch has not committed");
+
+    standby.startProcess();
+
+    waitUntil(() -> standby.getStatus().isActive());
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -99,6 +100,26 @@ class ReplacedProcessTest {
     replacement.killProcess();
     isDropped = _ -> false;
     replacement.startProcess();
+
+    commitBlocks(16);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1055: a proposed nonce fences the live process, and marks its disk",
+      withExceptions = AssertionError.class)
+  void aBareQuorumGoesOnAfterAStrayProcessHasEnded() {
+    startCluster(4, 2);
+    getMachine(3).killProcess();
+    commitBlocks(8);
+    Machine live = getMachine(2);
+    Machine stray = getMachine(4);
+    stray.wipeDisk();
+    stray.startProcess();
+    cluster.getScheduler().runUntil(() -> live.getFenceCount() > 0, STALL_MS);
+    stray.killProcess();
+
+    live.startProcess();
 
     commitBlocks(16);
   }
