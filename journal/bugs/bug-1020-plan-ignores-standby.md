@@ -14,6 +14,8 @@
 
 **A failed attempt.** The first version kept that certificate only in memory. The script's `MODE=import` restarts the standby, and `propose` then asked for `--give-up-height`. The follower now writes it to a file, without a sync.
 
+**A second failed attempt.** An independent model tester emptied all voters. The genesis lists no follower, so the commands asked none. Stalled replicas now offer their boundaries to the voters (`BoundaryOffers`). The voters only keep them for the commands, since they may be of a discarded log. `GovernanceCommandsTest.aPlanFindsALaterMemberAfterAllFoundersHaveLostTheirDisks` covers it.
+
 **Script.** Every plan command gets `--give-up-from-index` with the index after the payment's. It held.
 
 **Not fixed.** A power cut can lose the last certificate, and the follower's last blocks then need `--give-up-height`. Voters take no snapshot from a follower, so a pruned or incomplete one needs `archive import`. Neither loses anything without consent.

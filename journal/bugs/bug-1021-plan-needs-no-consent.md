@@ -8,6 +8,8 @@
 
 **A wrong guess.** The first design took the index from the plan's own block. That block is certified but may have lost a view change, so its indexes may belong to other instructions in the lost log. The index is that of the last commit that the plan keeps.
 
+**A later find.** An independent model tester restored disks from before an earlier plan. The second plan then dropped a receipt below its index, because the first had used that index again. No disk shows a forgotten plan, so the refusal and the summary now name the kept term and the time of the kept commit, and say that all of any later plan's log is at risk. The option still takes only an index.
+
 **Test.** `GovernanceCommandsTest.everyStepOfAPlanThatMayLoseAReceiptNamesItsIndexAndNeedsConsent`.
 
 **Script.** It now requires that `propose` refuses and names at most the receipt's index, and that the plan then keeps the earlier payment. It held.

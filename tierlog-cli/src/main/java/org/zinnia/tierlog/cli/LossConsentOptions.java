@@ -64,8 +64,8 @@ final class LossConsentOptions {
     Checks.checkArgument(
         !summary.mayLoseInstructions()
             || (firstDiscardedIndex != null && firstDiscardedIndex <= summary.firstIndexAtRisk()),
-        "the recovery plan may lose saved instructions from index %d on: compare that with the indexes of your receipts. To keep more, start a replica with later data, and propose a new plan. To agree, pass --give-up-from-index %d",
-        summary.firstIndexAtRisk(),
+        "the recovery plan may lose %s. Compare that with your receipts. To keep more, start a replica with later data, and propose a new plan. To agree, pass --give-up-from-index %d",
+        summary.describeRisk(),
         summary.firstIndexAtRisk());
   }
 

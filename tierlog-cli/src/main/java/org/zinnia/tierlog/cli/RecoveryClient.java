@@ -10,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.client.BoundaryOffers;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.Checks;
@@ -37,6 +38,10 @@ final class RecoveryClient {
   private final Epoch epoch;
   private final List<OrderCertificate> boundaries;
   private final List<Integer> followers;
+
+  /** Those that only a later epoch lists, whose boundaries no reachable replica has committed. */
+  private final List<Integer> unlistedNodes;
+
   private final TierlogClient client;
   private final long timeoutMs;
 
@@ -48,9 +53,14 @@ final class RecoveryClient {
     this.epoch = epoch;
     this.boundaries = context.getEpochs().getBoundaries(epoch.getNumber());
     Configuration configuration = epoch.getConfiguration();
+    Configuration offered = BoundaryOffers.fetchOfferedConfiguration(context.getEpochs());
+    this.unlistedNodes =
+        offered.listNodes().stream()
+            .filter(node -> !configuration.hasNode(node) && !loss.ignoredFollowers.contains(node))
+            .toList();
     for (int node : loss.ignoredFollowers) {
       Checks.checkArgument(
-          configuration.hasNode(node) && !configuration.isVoter(node),
+          (configuration.hasNode(node) || offered.hasNode(node)) && !configuration.isVoter(node),
           "--ignore-observer is %d, expected the id of a standby, an observer or a learner of epoch %d",
           node,
           epoch.getNumber());
@@ -76,7 +86,10 @@ final class RecoveryClient {
         callReplicas(
             Stream.concat(epoch.getValidators().getMembers().stream(), followers.stream()).toList(),
             _ -> RecoverRequest.getDefaultInstance());
-    List<Integer> absent = followers.stream().filter(node -> !reports.containsKey(node)).toList();
+    List<Integer> absent =
+        Stream.concat(followers.stream(), unlistedNodes.stream())
+            .filter(node -> !reports.containsKey(node))
+            .toList();
     if (!absent.isEmpty()) {
       output.printProgress(
           "the standbys, observers or learners %s do not answer, and may hold later blocks"

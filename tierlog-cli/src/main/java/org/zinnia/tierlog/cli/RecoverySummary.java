@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -15,7 +16,9 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
  * @param digest of the signed bytes, which members compare outside tierlog
  * @param toleratedLiarCount how many intact members may lie without any loss; negative if saved
  *     instructions can be lost although none does
- * @param firstIndexAtRisk the plan keeps every instruction below this index
+ * @param firstIndexAtRisk the plan keeps every instruction of {@code keptTerm} below this index
+ * @param keptTerm that of the log that it resumes. The disks may have forgotten a later one
+ * @param keptUntilMs the log's time at that index
  */
 record RecoverySummary(
     String digest,
@@ -28,6 +31,8 @@ record RecoverySummary(
     long maxDiscardedHeight,
     int toleratedLiarCount,
     long firstIndexAtRisk,
+    long keptTerm,
+    long keptUntilMs,
     boolean mayLoseInstructions) {
   /** Takes a commit that the plan keeps, or null for the boundary before {@code epoch}. */
   static RecoverySummary create(
@@ -35,6 +40,7 @@ record RecoverySummary(
     ValidatorSet validators = epoch.getValidators();
     List<Integer> lostMembers =
         plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
+    Checkpoint kept = lastCommit == null ? epoch.getStartCheckpoint() : lastCommit.checkpoint();
     return new RecoverySummary(
         Hash.compute(validators.createMessage(plan)).toHex(),
         plan.term(),
@@ -45,8 +51,16 @@ record RecoverySummary(
         plan.consent().ignoredMembers(),
         plan.consent().maxDiscardedHeight(),
         plan.countToleratedLiars(validators),
-        (lastCommit == null ? epoch.getStartCheckpoint() : lastCommit.checkpoint()).logSize(),
+        kept.logSize(),
+        epoch.getTerm().number(),
+        kept.timestampMs(),
         plan.mayLoseInstructions(validators));
+  }
+
+  /** An earlier plan may have given the lower indexes to other instructions. */
+  String describeRisk() {
+    return "saved instructions from index %d on. If any plan has been carried out since %s, all that was saved after that plan is at risk too, whatever its index: this one resumes the log of term %d"
+        .formatted(firstIndexAtRisk, Instant.ofEpochMilli(keptUntilMs), keptTerm);
   }
 
   String formatText() {
@@ -66,7 +80,7 @@ record RecoverySummary(
         ignored, with whatever only they hold: members %s
         It resumes epoch %d from block %d, and assumes that no later block was committed.
         %s
-        It keeps every instruction below index %d. Compare that with the indexes of your receipts.
+        At risk are %s.
         If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.
         """
         .formatted(
@@ -78,6 +92,6 @@ record RecoverySummary(
             epoch,
             height,
             evidence,
-            firstIndexAtRisk);
+            describeRisk());
   }
 }

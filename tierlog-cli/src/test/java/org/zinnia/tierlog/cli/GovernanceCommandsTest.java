@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptVerifier;
@@ -151,7 +153,60 @@ class GovernanceCommandsTest {
           .contains(refusal);
     }
     assertThat(runRecovery("sign", 1, "vote", consent + "--out " + signature + " " + plan).out())
-        .contains("keeps every instruction below index " + lostIndex);
+        .contains("At risk are saved instructions from index " + lostIndex, "the log of term 0");
+  }
+
+  /** Bug 1020: no founder's disk lists the replica that has the log. */
+  @Test
+  void aPlanFindsALaterMemberAfterAllFoundersHaveLostTheirDisks() throws Exception {
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    long index = pay(connect(context, 0), 0, 1).join().getIndex();
+    waitForHeight(4, cluster.getServer(0).getStatus().checkpoint().height() + 4);
+    List.of(0, 1, 2, 3).forEach(cluster::stopReplica);
+    for (int member = 0; member < 4; member++) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      cluster.startReplica(member);
+    }
+    Path plan = directory.resolve("plan.json");
+
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(60),
+                () ->
+                    runRecovery("propose", 0, "client", "--give-up-height 1000000 --out " + plan)
+                        .err()
+                        .contains("may lose saved instructions from index " + (index + 1))))
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1110: a plan needs a quorum of the keys of its backup's epoch",
+      withExceptions = AssertionError.class)
+  void aPlanResumesFromABackupThatPrecedesTwoRotations() throws Exception {
+    waitForHeight(3, 8);
+    cluster.stopReplica(3);
+    cluster.updateMember(0, "--rotate replica");
+    cluster.waitUntilActive(0);
+    cluster.updateMember(1, "--rotate replica");
+    List.of(0, 1, 2).forEach(cluster::stopReplica);
+    for (int member = 0; member < 3; member++) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+    }
+
+    for (int member : List.of(3, 2, 1, 0)) {
+      assertThatNoException().isThrownBy(() -> cluster.startReplica(member));
+    }
+
+    runRecovery(
+            "propose",
+            3,
+            "client",
+            "--give-up-from-index 0 --out " + directory.resolve("plan.json"))
+        .assertSuccess();
   }
 
   /** Bug 6: every proposal with the default validity had already expired. */

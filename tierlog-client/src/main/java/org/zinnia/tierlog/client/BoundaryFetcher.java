@@ -85,17 +85,20 @@ public final class BoundaryFetcher {
 
   /**
    * Like {@link #fetchLatest}, but asks all except {@code ignoredMembers}. After a loss of disks,
-   * only one may have the last boundary, so it asks standbys, observers and learners too.
+   * only one may have the last boundary, so it asks standbys, observers and learners too, and the
+   * replicas of any {@link BoundaryOffers}.
    */
   public static boolean fetchFromAll(EpochChain epochs, Set<Integer> ignoredMembers) {
     Set<Address> askedFollowers = new HashSet<>();
     while (true) {
       boolean hasAnswers = fetchFromMembers(epochs, ignoredMembers, Goal.ALL_MEMBERS);
       Epoch latest = epochs.getLatestEpoch();
-      Configuration configuration = latest.getConfiguration();
+      Configuration configuration = BoundaryOffers.fetchOfferedConfiguration(epochs);
+      boolean isOffered = !configuration.equals(latest.getConfiguration());
       var _ =
           configuration.listNodes().stream()
-              .filter(id -> !configuration.isVoter(id) && !ignoredMembers.contains(id))
+              .filter(
+                  id -> (isOffered || !configuration.isVoter(id)) && !ignoredMembers.contains(id))
               .map(id -> configuration.getMember(id).clientAddress())
               .filter(askedFollowers::add)
               .gather(

@@ -6,9 +6,11 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.client.BoundaryOffers;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -48,6 +50,9 @@ final class EpochDiscovery {
       long height = replica.getStatus().checkpoint().height();
       if (timer.pollFetch(height)) {
         BoundaryFetcher.fetchFromPeers(epochs, self);
+        if (timer.getFetchCount() > 1 && !isUnchangedFounder()) {
+          BoundaryOffers.offerToPeers(epochs, self);
+        }
         // A comparison verifies every boundary, so the interval doubles.
         long fetchCount = timer.getFetchCount();
         if (fetchCount >= FIRST_COMPARISON_PERIODS && Long.bitCount(fetchCount) == 1) {
@@ -152,6 +157,15 @@ final class EpochDiscovery {
         throw new DiscardedLogException(boundary.checkpoint().height());
       }
     }
+  }
+
+  /** Returns whether the genesis lists this replica at its present client address. */
+  private boolean isUnchangedFounder() {
+    Member founder = epochs.getEpoch(0).getConfiguration().findSite(siteId);
+    Member current = epochs.getLatestEpoch().getConfiguration().findSite(siteId);
+    return founder != null
+        && current != null
+        && founder.clientAddress().equals(current.clientAddress());
   }
 
   private boolean isListed(Configuration configuration) {

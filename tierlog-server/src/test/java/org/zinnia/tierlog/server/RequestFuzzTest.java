@@ -168,6 +168,9 @@ class RequestFuzzTest {
         "RecoverRequest.boundaries",
         new OrderCertificate(
             Checkpoint.GENESIS, Hash.ZERO, epoch.getValidators().getGenesisCertificate()),
+        "GetBoundariesRequest.offered_certificates",
+        new OrderCertificate(
+            Checkpoint.GENESIS, Hash.ZERO, epoch.getValidators().getGenesisCertificate()),
         "RecoverRequest.certificate",
         new RecoveryCertificate(
             new RecoveryPlanner(epoch, reports).draftPlan(LossConsent.NONE, Instant.now()),

@@ -67,6 +67,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   private final EpochChain epochs;
   private final int ownMember;
   private final ReplicaHandle replica;
+  private final OfferedBoundaries offeredBoundaries;
   private final SubmitHandler submitHandler;
   private final ReadHandlers handlers;
   private final HorizonReads horizons;
@@ -83,6 +84,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
     this.epochs = epochs;
     this.ownMember = ownMember;
     this.replica = replica;
+    this.offeredBoundaries = new OfferedBoundaries(epochs, replica);
     this.submitHandler = submitHandler;
     this.handlers = handlers;
     this.horizons = horizons;
@@ -171,7 +173,10 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   @Override
   public void getBoundaries(
       GetBoundariesRequest request, StreamObserver<GetBoundariesResponse> response) {
-    startUnaryRead(handlers::getBoundaries, request, response);
+    startUnaryRead(
+        request.getIsAboutOffers() ? offeredBoundaries::answerRequest : handlers::getBoundaries,
+        request,
+        response);
   }
 
   @Override
