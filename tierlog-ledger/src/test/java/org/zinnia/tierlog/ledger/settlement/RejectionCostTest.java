@@ -1,0 +1,72 @@
+package org.zinnia.tierlog.ledger.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.ledger.settlement.ReferenceLedger.EUR;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Leg;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.runtime.testkit.ApplicationTester;
+
+/** Lanes charge a member for bytes, so instructions of one size must cost about the same. */
+class RejectionCostTest {
+  private static final int STRANGER = 2;
+  private static final int INSTRUCTION_COUNT = 2000;
+
+  private final ApplicationTester tester =
+      new ApplicationTester(
+          new SettlementFactory(),
+          new ApplicationConfiguration(
+              Collections.nCopies(
+                  3,
+                  new MemberInfo(
+                      "bank",
+                      true,
+                      List.of(),
+                      Map.of(MemberInfo.ACCOUNT_COUNT, "1", MemberInfo.OPENING_BALANCE, "1000"))),
+              Map.of("default_currency", "EUR")),
+          Duration.ofMinutes(2));
+
+  /** Allocated bytes stand for the work, since they hardly depend on the machine. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1046: a rejected void decodes the whole reservation, and nobody is charged",
+      withExceptions = AssertionError.class)
+  void strangersVoidOfALargeReservationCostsAboutAsMuchAsAnUnknownOne() {
+    Leg leg = new Leg(new AccountId(0, 0), new AccountId(1, 0), 1, EUR);
+    Bytes reserve =
+        new LedgerInstruction.Reserve(Limits.MAX_COUNTER, Collections.nCopies(64, leg)).toBytes();
+    tester.executeBlock(1, List.of(new ApplicationTester.Submission(0, reserve)));
+
+    long unknownBytes = measureVoids(1, Outcome.UNKNOWN_RESERVATION);
+    long strangerBytes = measureVoids(0, Outcome.NOT_PARTY);
+
+    assertThat(strangerBytes).isLessThan(2 * unknownBytes);
+  }
+
+  private long measureVoids(long reservationId, Outcome expected) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Bytes instruction = new LedgerInstruction.VoidReservation(reservationId).toBytes();
+    List<ApplicationTester.Submission> voids =
+        Collections.nCopies(
+            INSTRUCTION_COUNT, new ApplicationTester.Submission(STRANGER, instruction));
+    long startBytes = threads.getTotalThreadAllocatedBytes();
+    Outcome outcome = Outcome.fromCode(tester.executeBlock(1, voids).outcomeCodes().getByte(0));
+    Checks.checkState(outcome == expected, "the outcome is %s, expected %s", outcome, expected);
+    return threads.getTotalThreadAllocatedBytes() - startBytes;
+  }
+}
