@@ -1,0 +1,74 @@
+package org.zinnia.tierlog.server.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.storage.TieredDisk;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
+import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** Bug 1112: when a missing object means that the whole archive is missing. */
+class S3PresenceTest {
+  /** Lists {@code keys}, and finds no other object. */
+  private record FakeClient(List<String> keys) implements S3Client {
+    @Override
+    public ListObjectsV2Response listObjectsV2(ListObjectsV2Request request) {
+      return ListObjectsV2Response.builder()
+          .contents(keys.stream().map(key -> S3Object.builder().key(key).build()).toList())
+          .build();
+    }
+
+    @Override
+    public HeadObjectResponse headObject(HeadObjectRequest request) {
+      assertThat(keys).doesNotContain(request.key());
+      throw S3Exception.builder().statusCode(S3Reader.NOT_FOUND).build();
+    }
+
+    @Override
+    public String serviceName() {
+      return SERVICE_NAME;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  private final MemoryDisk local = new MemoryDisk();
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1112: an S3 archive without a segment counts as missing",
+      withExceptions = HistoryUnavailableException.class)
+  void createsAnEventFileBelowArchivedOnesBeforeAnySegmentIsArchived() {
+    openDisk(List.of("events-9")).openFile("events-5").close();
+
+    assertThat(local.hasFile("events-5")).isTrue();
+  }
+
+  @Test
+  void anEmptyPrefixIsUnavailableAndNotDamaged() {
+    TieredDisk disk = openDisk(List.of());
+
+    assertThatThrownBy(() -> disk.getSize("events-9"))
+        .isInstanceOf(HistoryUnavailableException.class);
+  }
+
+  private TieredDisk openDisk(List<String> keys) {
+    local.createEmptyFile("archive-0123456789abcdef");
+    local.createEmptyFile("events.archived-below-10");
+    S3Client client = new FakeClient(keys);
+    S3Prefix objects = new S3Prefix(client, () -> client, "bucket", "");
+    return new TieredDisk(local, _ -> new S3Archive(objects, Duration.ofSeconds(1)));
+  }
+}

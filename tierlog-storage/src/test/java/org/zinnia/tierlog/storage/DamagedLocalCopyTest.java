@@ -1,0 +1,68 @@
+package org.zinnia.tierlog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
+import static org.zinnia.tierlog.storage.ModelReplica.openStore;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.storage.memory.MemoryDisk;
+
+/** Bug 1111: a local segment is damaged after its copy in the archive has been verified. */
+class DamagedLocalCopyTest {
+  enum Damage {
+    HEADER,
+    MIDDLE,
+    END_RECORD,
+    TRUNCATION
+  }
+
+  private final ModelReplica model = new ModelReplica(new SplittableRandom(11));
+  private final MemoryDisk local = createFormattedDisk();
+  private final MemoryDisk archive = new MemoryDisk();
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1111: the archiver takes any difference for another version",
+      withExceptions = AssertionError.class)
+  void aRestartKeepsTheIntactCopyOfASegment() {
+    checkRestart(Damage.MIDDLE);
+  }
+
+  private void checkRestart(Damage damage) {
+    TieredDisk disk = openDisk();
+    try (SegmentStore store = openStore(disk)) {
+      model.appendSyncedRecords(store, 70);
+      runArchiver(disk, /* retainedSegmentCount= */ 100);
+    }
+    String name = Positions.getFileName(Positions.getNextSegmentStart(0));
+    int size = (int) local.getSize(name);
+    Bytes expected = local.read(name, 0, size);
+    switch (damage) {
+      case HEADER -> local.flipByte(name, 0);
+      case MIDDLE -> local.flipByte(name, size / 2);
+      case END_RECORD -> local.flipByte(name, size - 1);
+      case TRUNCATION -> local.openFile(name).truncate(size / 2);
+    }
+
+    runArchiver(openDisk(), /* retainedSegmentCount= */ 2);
+
+    assertThat(archive.listFiles()).noneMatch(other -> other.contains("replaced"));
+    assertThat(archive.read(name, 0, size)).isEqualTo(expected);
+    assertThat(Positions.listSegmentStarts(local)).hasSize(2);
+    new StoreChecker(model).checkLog(openStore(openDisk()));
+  }
+
+  private TieredDisk openDisk() {
+    return new TieredDisk(local, _ -> new DiskArchive(archive));
+  }
+
+  private static void runArchiver(TieredDisk disk, int retainedSegmentCount) {
+    Archiver archiver = new Archiver(disk, retainedSegmentCount, 5000);
+    for (int stepCount = 0; archiver.runStep(); stepCount++) {
+      assertThat(stepCount).isLessThan(1000);
+    }
+  }
+}
