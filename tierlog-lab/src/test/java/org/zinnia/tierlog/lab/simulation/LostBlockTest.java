@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -28,6 +29,8 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.replica.sync.Backfill;
 import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
@@ -88,6 +91,50 @@ class LostBlockTest {
       cluster.replaceDisk(machine, source, expected);
       source = machine;
     }
+  }
+
+  @Test
+  void keepsEventsAboveALostBlockWhileOneOldDiskRemains() {
+    checkEventsAfterDiskReplacement(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1028: a new disk gets no events from its peers",
+      withExceptions = HistoryUnavailableException.class)
+  void keepsEventsAboveALostBlockWhenEveryDiskIsReplaced() {
+    checkEventsAfterDiskReplacement(4);
+  }
+
+  /** Replaces each disk once the previous new one lists no member as a source. */
+  private static void checkEventsAfterDiskReplacement(int diskCount) {
+    RepairCluster cluster = new RepairCluster(3);
+    Machine last = cluster.machines.getLast();
+    long lostHeight = last.getLog().findHeightByIndex(LOST_INDEX).orElseThrow();
+    long lostEndIndex = last.getLog().readBlock(lostHeight).getCheckpoint().logSize();
+    long batchNumber = 0;
+    while (readFeedBatch(last, batchNumber).previousEndIndex() < lostEndIndex) {
+      batchNumber++;
+    }
+    FeedBatch expected = readFeedBatch(last, batchNumber);
+    loseEverywhere(cluster, /* isWholeSegment= */ false);
+
+    for (Machine machine : cluster.machines.subList(0, diskCount)) {
+      machine.wipeDisk();
+      machine.startProcess();
+      cluster.waitUntilCurrent();
+      cluster.waitUntil(
+          () -> machine.getStatus().possibleSources().isEmpty(), machine + " has no source left");
+    }
+
+    assertThat(readFeedBatch(last, batchNumber)).isEqualTo(expected);
+  }
+
+  private static FeedBatch readFeedBatch(Machine machine, long batchNumber) {
+    return RepairCluster.getStore(machine)
+        .getEventStore()
+        .openReader(SnapshotCluster.BUSY_STREAM.member(), MerkleAccumulator.EMPTY)
+        .readBatch(batchNumber);
   }
 
   /** Bug 9: nothing told an operator whose disks still held the last copy of an item. */
