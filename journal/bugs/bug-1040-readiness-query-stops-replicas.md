@@ -9,6 +9,8 @@ The message fuzzer missed it, because the simulator replaces the keyring.
 **Fix.** The query carries no description. It carries the governance record, and only to members whose keys that replaces. The receiver verifies the quorum's signature before its keyring sees anything,
 so no bytes of one peer reach the parser or cause a file read. `TlsIdentity` also reports any exception of a provider as a malformed certificate, since a quorum can sign one. Any other exception on the protocol thread still stops the replica.
 
+A second model tester flooded the fix with forged records, which cost each replica 0.55 cores and stopped no payment. A forged record now counts as misbehaviour, as in a report. That flood was not rerun.
+
 **Not chosen.** The tester proposed a hash of the three keys, compared with hashes that a background thread keeps. A key directory need not hold the certificate, and a new client address gives an old key a new one,
 so the receiver cannot compute that hash. Catching the exception alone would have left three key derivations for each query where keys are encrypted.
 

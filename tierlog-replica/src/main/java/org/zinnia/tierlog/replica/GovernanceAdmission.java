@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -82,21 +82,28 @@ final class GovernanceAdmission {
   }
 
   /**
-   * Confirms a query if {@code keys} has the next keys. The keyring parses certificates and reads
+   * Confirms a query if this replica has the next keys. The keyring parses certificates and reads
    * files, so it gets only a description that a quorum has signed, never one that the sender chose.
    *
    * @param epoch the query's, in which this replica votes
    */
-  void answerQuery(int sender, PeerMessage.ReadinessQuery query, Epoch epoch, Keyring keys) {
+  void answerQuery(
+      int sender, PeerMessage.ReadinessQuery query, Epoch epoch, TierServices services) {
     Configuration next = epoch.getConfiguration();
     GovernanceRecord record = query.keyRotation();
     if (record != null) {
-      if (record.findFault(epoch, clock.getWallClockMs()) != null) {
+      // A sender with a slower clock is not at fault for a record that has expired here.
+      if (record.proposal().expiresAtMs() < clock.getWallClockMs()) {
+        return;
+      }
+      String fault = record.findFault(epoch, clock.getWallClockMs());
+      if (fault != null) {
+        services.misbehavior().reportMisbehavior(sender, "invalid governance record: " + fault);
         return;
       }
       next = next.applyProposal(record.proposal());
     }
-    if (keys.hasKeys(next.getMember(outbox.getSelf()))) {
+    if (services.keys().hasKeys(next.getMember(outbox.getSelf()))) {
       outbox.send(sender, new PeerMessage.ReadinessReply(query.epoch(), maxProtocolVersion));
     }
   }

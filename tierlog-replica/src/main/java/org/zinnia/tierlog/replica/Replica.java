@@ -775,7 +775,7 @@ public final class Replica {
       case PeerMessage.ReadinessQuery query -> {
         if (isVotingIn(query.epoch())
             && (query.jarSha256() == null || listener.hasApplicationJar(query.jarSha256()))) {
-          governance.answerQuery(sender, query, getEpoch(), tierServices.keys());
+          governance.answerQuery(sender, query, getEpoch(), tierServices);
         }
       }
       case PeerMessage.Scoped message -> {
