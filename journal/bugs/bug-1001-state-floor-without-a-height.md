@@ -16,3 +16,6 @@ The special cases are gone: every state read needs at least the latest known bou
 **Tests.** `StateFloorTest` (10 of its 11 cases failed before the fix) and `StateReadsTest`. The tester's script held with and without the liar. The tester's second script, for a joining member, was not available; `ChangedConfigurationTest` covers that case.
 
 **Cost.** On an idle log, a state read after `connect` or `refreshFloor` waits until the nonce's block is executed and certified: up to seven idle blocks by the design, not measured. That includes a gateway's balances. Two requests have a new field.
+
+**A bug in the fix.** An independent model tester found that a client with an open follower read no state from replicas of 0.4.0 on an idle log. Each attempt took the floor anew, the follower raised it with every
+empty block, and those replicas do not wait for `min_height`. A read now keeps the height of its first attempt (`StateFloorTest.aReadNeedsNoBlockThatTheClientHasSeenOnlyAfterItsStart`).

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.application.OutcomeCode;
@@ -340,6 +341,9 @@ final class LogReader {
   private <T> CompletableFuture<T> startRead(
       long waitMs, Function<Attempt, CompletableFuture<T>> query) {
     FreshnessLease lease = cluster.getLease();
+    // A read need not reflect what the client sees after its first attempt. On an idle log, a
+    // follower would raise the height above every state that is certified.
+    LongAccumulator minHeight = new LongAccumulator(Math::min, Long.MAX_VALUE);
     return queueRead(
         waitMs,
         attempt ->
@@ -351,7 +355,16 @@ final class LogReader {
                             ? createFloorQuery().apply(attempt).thenAccept(_ -> {})
                             : CompletableFuture.allOf())
                 // A renewal raises the floor, and another replica may have proven it.
-                .thenCompose(_ -> query.apply(attempt.withFloorOf(cluster))));
+                .thenCompose(
+                    _ -> {
+                      minHeight.accumulate(cluster.getFloorHeight());
+                      return query.apply(
+                          new Attempt(
+                              attempt.replica(),
+                              cluster.getFloor(),
+                              minHeight.get(),
+                              attempt.timeoutMs()));
+                    }));
   }
 
   private <T> CompletableFuture<T> queueRead(

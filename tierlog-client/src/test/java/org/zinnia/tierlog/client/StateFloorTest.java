@@ -3,13 +3,17 @@ package org.zinnia.tierlog.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 
 /** Bug 1001: blocks without instructions change the state too, so a log size is no floor for it. */
@@ -59,12 +63,21 @@ class StateFloorTest extends ClientTestBase {
 
     access.getExecutor().execute(() -> access.probeReplica(0, _ -> {}));
 
-    while (!client
-        .runOnLoop(() -> completedFuture(access.getLastFailure()))
-        .join()
-        .contains("behind")) {
-      Thread.sleep(5);
-    }
+    waitForFailure("behind");
+  }
+
+  /** Release 0.4.0 does not wait for {@code min_height}, and its state trails its latest block. */
+  @Test
+  void aReadNeedsNoBlockThatTheClientHasSeenOnlyAfterItsStart() throws InterruptedException {
+    answerFrom(cluster.getLog().getLatest());
+    Snapshot seenBefore = showEmptyBlock();
+    CompletableFuture<?> read = client.getAccount(ACCOUNT);
+    waitForFailure("stale");
+
+    showEmptyBlock();
+    answerFrom(seenBefore);
+
+    assertThat(read).succeedsWithin(Duration.ofSeconds(15));
   }
 
   @Test
@@ -76,6 +89,31 @@ class StateFloorTest extends ClientTestBase {
     cluster.resumeLog(backup, 7, 0);
 
     assertThat(client.getAccount(ACCOUNT).join().logSize()).isOne();
+  }
+
+  private void waitForFailure(String text) throws InterruptedException {
+    while (!client
+        .runOnLoop(() -> completedFuture(client.getCluster().getLastFailure()))
+        .join()
+        .contains(text)) {
+      Thread.sleep(5);
+    }
+  }
+
+  private void answerFrom(Snapshot snapshot) {
+    for (int member = 0; member < FakeCluster.MEMBER_COUNT; member++) {
+      cluster.getReplica(member).lastSnapshot = snapshot;
+    }
+  }
+
+  /** Commits a block, and passes its certificate to the client as a follower's page does. */
+  private Snapshot showEmptyBlock() {
+    cluster.getLog().commitEmptyBlocks(1);
+    Snapshot latest = cluster.getLog().getLatest();
+    client
+        .runOnLoop(() -> client.getCluster().verifyOrder(0, WireBytes.encodeField(latest.order), 0))
+        .join();
+    return latest;
   }
 
   private void callMethod(String method) {
