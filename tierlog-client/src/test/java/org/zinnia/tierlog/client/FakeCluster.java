@@ -136,12 +136,15 @@ public final class FakeCluster implements AutoCloseable {
             .withRetentionS(retentionS));
   }
 
+  public void advanceTime(long durationMs) {
+    log.timeOffsetMs = log.getLatest().order.checkpoint().timestampMs() + durationMs;
+    log.commitEmptyBlocks(1);
+  }
+
   /** Advances the log's time by the retention period, and returns the state that has expired. */
   FakeLog.Snapshot expireHistory() {
     FakeLog.Snapshot base = log.getLatest();
-    log.timeOffsetMs =
-        base.order.checkpoint().timestampMs() + 1000 * genesis.parameters().retentionS();
-    log.commitEmptyBlocks(1);
+    advanceTime(1000 * genesis.parameters().retentionS());
     return base;
   }
 

@@ -149,12 +149,21 @@ class DatedKeysApiTest {
 
   /** Bug 1029. */
   @Test
-  void rejectsAUetrThatIsDatedAhead() {
-    String uetr = createDatedKey(1L << 47, 2);
+  void rejectsAUetrThatIsDatedAheadAlsoOnceItsDateHasCome(@TempDir Path directory)
+      throws Exception {
+    long timeMs = Duration.ofHours(1).toMillis();
+    String uetr = createDatedKey(timeMs, 2);
+    try (GatewayFixture own = new GatewayFixture(directory, Duration.ofMinutes(1), null)) {
+      IsoFiles.assertRejected(
+          IsoFiles.postFile(own.gateway, createFile(uetr)).getFirst(), "DT01", "ahead");
 
-    IsoFiles.assertRejected(
-        IsoFiles.postFile(standby, createFile(uetr)).getFirst(), "FF01", "ahead");
-    assertThat(caller.sendGet("/v1/payments/" + uetr).statusCode()).isEqualTo(404);
+      own.cluster.advanceTime(timeMs);
+
+      assertThat(IsoFiles.postFile(own.gateway, createFile(uetr)).getFirst().getTxSts())
+          .isEqualTo("RJCT");
+      assertThat(new HttpCaller(own.gateway).sendGet("/v1/payments/" + uetr).statusCode())
+          .isEqualTo(404);
+    }
   }
 
   private static String createFile(String uetr) {

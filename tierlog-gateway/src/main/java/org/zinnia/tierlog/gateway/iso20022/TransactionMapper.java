@@ -85,8 +85,9 @@ final class TransactionMapper {
             Reason.INVALID_FORMAT, "PmtId needs UETR or TxId, by which a retry is recognised");
       }
       if (DatedKeys.isInFuture(key, context.logTimeMs())) {
+        // Unlike an invalid format, this reason is recorded, so it holds once the date has come.
         throw new Rejection(
-            Reason.INVALID_FORMAT,
+            Reason.INVALID_DATE,
             "%s is a UUIDv7 that is dated over %d minutes ahead of the log"
                 .formatted(key, DatedKeys.MAX_CLOCK_SKEW.toMinutes()));
       }
