@@ -10,3 +10,5 @@
 
 **Tests.** `TimedSignerTest` and `Pkcs11SignerTest`, whose new cases were run only with the fix. The cost, one thread for each signature of a command with an HSM, was not measured.
 The testers' three scripts held.
+
+**A remainder.** An independent model tester found that an HSM which hangs at a command's start still defeated `--timeout-s`. The login now has the same timeout (`TimedSignerTest.failsIfTheHsmHangsDuringTheLogin`).

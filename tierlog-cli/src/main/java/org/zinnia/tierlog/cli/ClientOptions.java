@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
-import org.zinnia.tierlog.client.key.Pkcs11Signer;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -45,10 +44,12 @@ final class ClientOptions extends MemberOptions {
       throws IOException {
     Checks.checkRange("--member", member, 0, NodeIds.MAX_ID);
     epochOptions.bootstrapEpochs(context.getEpochs());
-    Signer key = ClientKeys.openSigner(resolveKeyFile(), pinRejectionFile);
-    if (key instanceof Pkcs11Signer && !isLongRunning) {
-      key = new TimedSigner(key, Duration.ofSeconds(timeoutS));
-    }
+    Path file = resolveKeyFile();
+    Signer key =
+        KeyFile.readUri(file).isPresent() && !isLongRunning
+            ? TimedSigner.openSigner(
+                () -> ClientKeys.openSigner(file, pinRejectionFile), Duration.ofSeconds(timeoutS))
+            : ClientKeys.openSigner(file, pinRejectionFile);
     return context.newClient(member, key, timeoutS * 1000L);
   }
 

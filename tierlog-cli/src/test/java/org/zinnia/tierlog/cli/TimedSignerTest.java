@@ -2,7 +2,9 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -14,6 +16,16 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 
 class TimedSignerTest {
   /** Bug 1061. */
+  @Test
+  void failsIfTheHsmHangsDuringTheLogin() {
+    CompletableFuture<Signer> login = new CompletableFuture<>();
+
+    assertThatThrownBy(() -> TimedSigner.openSigner(login::join, Duration.ofMillis(10)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("within 10 ms");
+    login.cancel(false);
+  }
+
   @Test
   @Timeout(60)
   void aClientWhoseSignerHangsFailsWithThatCause() throws Exception {
