@@ -78,6 +78,24 @@ class PrunedKeysTest {
     assertThatThrownBy(openProcess("a")::takeOver).isInstanceOf(IncompleteTableException.class);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1118: nothing shows that a pruned later generation has signed no payment",
+      withExceptions = IncompleteTableException.class)
+  void losesNoKeyIfAStandbyIsKilledDuringItsTakeover() throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    var _ = killed.submitPayment("pending");
+    killed.resendBundles();
+    killed.close();
+    log.orderBundle(
+        log.signBundle(
+            new InstructionId(ModelLog.MEMBER, StreamSet.GENERATION_STREAM, log.getGeneration()),
+            List.of(Bytes.EMPTY)));
+    pruneLog();
+
+    assertThat(openProcess("a").takeOver().savePayment("new")).isEqualTo(SAVED);
+  }
+
   /** Bug 1005. */
   @Test
   void aSecondLossIsRepairedByACheckpointFromAfterTheFirst() throws IOException {
