@@ -12,6 +12,6 @@
 
 **Test.** `GovernanceCommandsTest.everyStepOfAPlanThatMayLoseAReceiptNamesItsIndexAndNeedsConsent`.
 
-**Script.** It now requires that `propose` refuses and names at most the receipt's index, and that the plan then keeps the earlier payment. It held.
+**Script.** It now requires that `propose` refuses and names exactly the receipt's index, and that the plan then keeps the earlier payment. Its control passes no option. A first adaptation also accepted index 0, which the tester found weaker.
 
 **Cost.** One more option in such plans. Replicas of 0.4.0 report no commit, so the index is then the first of the plan's epoch.

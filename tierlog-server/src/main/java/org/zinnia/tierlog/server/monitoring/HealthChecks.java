@@ -143,8 +143,8 @@ public final class HealthChecks {
       return Optional.of(
           "recovering in tier 2 at height "
               + status.checkpoint().height()
-              + (status.checkpoint().height() == 0
-                  ? "; a new cluster waits for all its founders"
+              + (status.checkpoint().height() == 0 && status.missingBlockCount() == 0
+                  ? "; a new cluster waits for all its founders, and a lost disk must not be formatted"
                   : "")
               + checkHistory(status).map(history -> "; " + history).orElse(""));
     }
