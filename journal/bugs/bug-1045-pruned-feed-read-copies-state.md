@@ -21,4 +21,6 @@ Two more copies had the same kind of cause.
 **Tests.** `StateExcerptTest` compares every key's proof with that of the whole state, across chunk boundaries, and counts the chunks that are decoded. `ExecutionRestartTest` counts the states that a restart loads.
 Both use methods that the fix adds, so the failure before it is shown only by the tester's script, `pruned_feed_read_exhausts_heap.py`.
 
+That script holds with the fix. So does a copy in which release 0.4.0 founds and prunes the cluster, and all replicas restart on this build before the read.
+
 **Cost.** Not measured. The first such read after each move of the horizon still streams the file once, for its checksums. The chunks that hold the feeds' heads stay in the heap, usually 1 MiB.
