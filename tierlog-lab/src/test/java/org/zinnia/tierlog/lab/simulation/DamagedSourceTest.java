@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.Limits;
@@ -29,6 +31,18 @@ class DamagedSourceTest {
 
   @Test
   void aPlanKeepsTheIntactBlocksOnBothSidesOfTheLostOne() {
+    checkPlan(/* isSourceRestarted= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1117: a restarted source exits before its history is copied",
+      withExceptions = HistoryUnavailableException.class)
+  void aPlanKeepsThemIfTheSourceRestartsDuringTheBackfill() {
+    checkPlan(/* isSourceRestarted= */ true);
+  }
+
+  private void checkPlan(boolean isSourceRestarted) {
     cluster.getScheduler().runUntil(() -> survivor.getLog().getCommittedHeight() > 400, 120_000);
     CommittedBlock lost = findBlockWithBatch(40);
     List<CommittedBlock> intact =
@@ -55,7 +69,13 @@ class DamagedSourceTest {
         .allMatch(
             machine ->
                 machine.getStatus().isActive() && machine.getStatus().missingBlockCount() > 32);
-    assertThatThrownBy(() -> cluster.getScheduler().runFor(600_000))
+    assertThatThrownBy(
+            () -> {
+              if (isSourceRestarted) {
+                RepairCluster.restartProcess(survivor);
+              }
+              cluster.getScheduler().runFor(600_000);
+            })
         .isInstanceOf(DiscardedLogException.class);
 
     for (CommittedBlock block : intact) {
