@@ -212,3 +212,8 @@ At `0f416dd6`, with default parameters, two correct leaders of tier 2 were repla
 
 The second case supports the explanation of the first stall above, and shows that an earlier fetch is not always enough. Why those fetches were slow is unknown; new connections after the boundary are a guess.
 Each replacement ended after one view change. **Not fixed.** Having each lane's leader push its batches to tier 2's leader would remove the dependence on one relay parent, and was not tried.
+
+## Open: the target load
+
+`ThousandMembersTest` is expected to fail, and runs only with `-Dsimulation.large=true`. It gives 992 simulated machines the 72 MB/s that 1.5 of those cores stand for.
+At 120,000/s the worst p99 was 6.0 s, in one run of five minutes. With 150 MB/s, one short run had 1.9 s. The test shows the missing capacity under the cost model, and asserts nothing about deposed leaders.
