@@ -31,19 +31,29 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** A certificate for 127.0.0.1, and its keys. */
 record TestCertificate(X509Certificate certificate, KeyPair keys) {
   static TestCertificate createAuthority(String subject, Instant expiry) throws Exception {
+    return createAuthority(subject, expiry, null);
+  }
+
+  /** A null {@code issuer} makes it a root. Any other authority can also be a caller. */
+  static TestCertificate createAuthority(String subject, Instant expiry, TestCertificate issuer)
+      throws Exception {
     KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
     X500Name name = new X500Name(subject);
     var builder =
         new JcaX509v3CertificateBuilder(
-            name,
+            issuer == null
+                ? name
+                : X500Name.getInstance(issuer.certificate.getSubjectX500Principal().getEncoded()),
             BigInteger.ONE,
             Date.from(Instant.EPOCH),
             Date.from(expiry),
             name,
             keys.getPublic());
     builder.addExtension(Extension.basicConstraints, true, new BasicConstraints(true));
-    builder.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    return new TestCertificate(signCertificate(builder, keys), keys);
+    if (issuer == null) {
+      builder.addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    }
+    return new TestCertificate(signCertificate(builder, issuer == null ? keys : issuer.keys), keys);
   }
 
   static Instant getTomorrow() {

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway;
 
+import com.google.common.collect.Lists;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
@@ -101,9 +102,15 @@ final class TlsFixture implements AutoCloseable {
     return createCaller(gateway, Optional.of(authority.issueCaller(subject)));
   }
 
-  TlsCaller createCaller(Gateway gateway, Optional<TestCertificate> identity) throws Exception {
+  TlsCaller createCaller(
+      Gateway gateway, Optional<TestCertificate> identity, TestCertificate... intermediates)
+      throws Exception {
     SslContextBuilder builder = SslContextBuilder.forClient().trustManager(authority.certificate());
-    identity.ifPresent(own -> builder.keyManager(own.keys().getPrivate(), own.certificate()));
+    identity.ifPresent(
+        own ->
+            builder.keyManager(
+                own.keys().getPrivate(),
+                Lists.transform(Lists.asList(own, intermediates), TestCertificate::certificate)));
     JdkSslContext context =
         (JdkSslContext) GrpcSslContexts.configure(builder, SslProvider.JDK).build();
     callers.add(

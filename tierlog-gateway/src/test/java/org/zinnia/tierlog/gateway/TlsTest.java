@@ -211,6 +211,27 @@ class TlsTest {
         .hasMessageContaining("CA:FALSE");
   }
 
+  /** Bug 1044. */
+  @Test
+  void aCallerIsNeverAnIntermediateAuthority() throws Exception {
+    TestCertificate monitor =
+        TestCertificate.createAuthority("CN=monitor", getTomorrow(), tls.authority);
+    TestCertificate branch =
+        TestCertificate.createAuthority("CN=branch", getTomorrow(), tls.authority);
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller forged =
+          tls.createCaller(fixture.gateway, Optional.of(monitor.issueCaller("CN=payer")), monitor);
+      TlsCaller payer =
+          tls.createCaller(fixture.gateway, Optional.of(branch.issueCaller("CN=payer")), branch);
+
+      assertThat(forged.postPayment("forged").statusCode()).isEqualTo(403);
+      assertThat(
+              tls.createCaller(fixture.gateway, Optional.of(monitor)).sendGet("/v1/status").body())
+          .contains("\"status\":403", "CA:FALSE");
+      assertThat(payer.postPayment("genuine").statusCode()).isEqualTo(201);
+    }
+  }
+
   /** Bug 390. */
   @Test
   void acceptsAHostThatItsCertificateDoesNotName() throws Exception {

@@ -138,7 +138,7 @@ public final class AccessControl implements AutoCloseable {
     long userId = owner.getAsLong();
     Name name = Name.parse(CallerNames.formatUser(userId));
     boolean canReadKey = userId == ROOT_USER_ID || userId == KernelSockets.getOwnUserId();
-    return new Identity.Known(List.of(name), canReadKey ? Role.PAY : null);
+    return new Identity.Known(List.of(name), List.of(), canReadKey ? Role.PAY : null);
   }
 
   /**
@@ -155,6 +155,9 @@ public final class AccessControl implements AutoCloseable {
         Role.findRequiredRole(operation)
             .orElseThrow(() -> denyRequest("no role allows " + operation, remote));
     CallerRoles currentRoles = getRoles();
+    if (caller.issuerNames().stream().anyMatch(currentRoles::listsName)) {
+      throw denyRequest("a caller that --roles lists has issued the certificate", remote);
+    }
     List<Name> listedNames = caller.names().stream().filter(currentRoles::listsName).toList();
     String callerName =
         String.join(

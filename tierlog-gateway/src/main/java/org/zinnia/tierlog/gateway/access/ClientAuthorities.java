@@ -81,7 +81,7 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
     }
   }
 
-  private static boolean isAuthority(X509Certificate certificate) {
+  static boolean isAuthority(X509Certificate certificate) {
     return certificate.getBasicConstraints() >= 0;
   }
 

@@ -10,7 +10,9 @@ sealed interface Identity {
    *
    * @param defaultRole its role if the roles file lists none of {@code names}
    */
-  record Known(List<CallerNames.Name> names, @Nullable Role defaultRole) implements Identity {}
+  record Known(
+      List<CallerNames.Name> names, List<CallerNames.Name> issuerNames, @Nullable Role defaultRole)
+      implements Identity {}
 
   /** A caller that has no role, whatever the roles file lists. */
   record Unknown(String reason) implements Identity {}

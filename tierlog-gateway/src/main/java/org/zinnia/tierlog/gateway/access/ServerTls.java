@@ -113,7 +113,10 @@ public final class ServerTls {
       loaded.authorities().verifyChain(chain);
       List<CallerNames.Name> names = CallerNames.listNames(chain.getFirst());
       Checks.checkArgument(!names.isEmpty(), "it has no subject, DNS name or URI");
-      return new Identity.Known(names, null);
+      Checks.checkArgument(
+          !ClientAuthorities.isAuthority(chain.getFirst()),
+          "it has CA:TRUE, and so can issue any caller's name; expected CA:FALSE");
+      return new Identity.Known(names, listIssuerNames(chain.subList(1, chain.size())), null);
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       return new Identity.Unknown(
           "the certificate \"%s\" is not accepted: %s"
@@ -121,6 +124,18 @@ public final class ServerTls {
                   chain.getFirst().getSubjectX500Principal(),
                   Throwables.getRootCause(e).getMessage()));
     }
+  }
+
+  private static List<CallerNames.Name> listIssuerNames(List<X509Certificate> issuers) {
+    List<CallerNames.Name> names = new ArrayList<>();
+    for (X509Certificate issuer : issuers) {
+      try {
+        names.addAll(CallerNames.listNames(issuer));
+      } catch (CertificateParsingException | IllegalArgumentException _) {
+        // No caller can connect with a certificate whose names are malformed.
+      }
+    }
+    return List.copyOf(names);
   }
 
   private static LoadedContext createContext(
@@ -131,15 +146,10 @@ public final class ServerTls {
             .trustManager(authorities.certificates())
             .clientAuth(ClientAuth.REQUIRE)
             .build();
-    List<CallerNames.Name> authorityNames = new ArrayList<>();
-    for (X509Certificate issuer : authorities.listIssuers()) {
-      try {
-        authorityNames.addAll(CallerNames.listNames(issuer));
-      } catch (CertificateParsingException | IllegalArgumentException _) {
-        // No caller can connect with a certificate whose names are malformed.
-      }
-    }
     return new LoadedContext(
-        certificate, authorities, List.copyOf(authorityNames), (JdkSslContext) context);
+        certificate,
+        authorities,
+        listIssuerNames(authorities.listIssuers()),
+        (JdkSslContext) context);
   }
 }
