@@ -1,6 +1,6 @@
 # Bug 1050: live feeds needed the archive, and no replica starts while it is down
 
-Open. **Found by** independent model testers, on 0.4.0.
+Open for starts and readiness; live feeds are fixed. **Found by** independent model testers, on 0.4.0.
 
 ## Live feeds
 
@@ -8,7 +8,13 @@ Open. **Found by** independent model testers, on 0.4.0.
 
 **Cause.** `FeedReader` bisected all event files, so with seven or more its first probe was an archived one.
 
-**Test.** `ArchivedEventsTest`.
+**Fix.** It tries the newest three files first, which stay local, and bisects only the others. Doubling steps were rejected on paper: their third probe is already archived.
+
+**Test.** `ArchivedEventsTest` failed before the fix. `live_feed_needs_archive.py` holds unchanged.
+
+**Cost.** Up to three more local probes for an old batch; not measured.
+
+**Still open.** `/readyz` stays 200 during an outage of an archive that holds parts but no segment. It has no test.
 
 ## Starts
 
@@ -16,4 +22,7 @@ Open. **Found by** independent model testers, on 0.4.0.
 
 **Cause.** The constructor of `TieredDisk` requires the archive once it holds a segment.
 
-**Test.** `ArchiveOutageTest`.
+**Not fixed.** By the code, deleting that check is not enough. `ReplicaConfig.openDisk` requires the mount, `LogScan` reads the first segment's header, and reads get their timeout only after the opening.
+Some callers, such as `SpanOutcomes.truncateLeaves`, also treat an outage like damage, and need a review before an opening may run without the archive. Until then a start fails, which loses nothing.
+
+**Test.** `ArchiveOutageTest`, which is expected to fail.

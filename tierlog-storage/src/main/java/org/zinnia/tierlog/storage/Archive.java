@@ -18,10 +18,8 @@ public interface Archive extends FileSource {
   /** Returns whether there is any segment. */
   boolean hasSegments();
 
-  /** Returns whether the archive is in place, so that a segment that it lacks is lost. */
-  default boolean isPresent() {
-    return hasSegments();
-  }
+  /** Returns whether the archive is in place, so that a file that it lacks is lost. */
+  boolean isPresent();
 
   /** Prepares the archive of a new log. */
   default void create() {}

@@ -31,7 +31,7 @@ final class ArchivedParts {
    * Appends, checks of sizes and reads of recent blocks use only this many parts, of which the last
    * may be empty.
    */
-  private static final int LOCAL_PART_COUNT = 3;
+  static final int LOCAL_PART_COUNT = 3;
 
   private final Disk local;
   private final Map<String, Long> endNumbers = new ConcurrentHashMap<>();

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -26,6 +28,9 @@ public final class Archiver {
 
   /** This process has verified the copies of the local segments below it. */
   private long verifiedPosition;
+
+  /** The sizes of the intact copies of damaged local segments, by name. */
+  private final Map<String, Long> keptCopySizes = new HashMap<>();
 
   private @Nullable Transfer transfer;
   private boolean hasSetForeignCopiesAside;
@@ -97,8 +102,9 @@ public final class Archiver {
   }
 
   /**
-   * Does a bounded amount of work, and returns false if there is none. After an exception nothing
-   * is lost, and the next call starts the segment again.
+   * Copies or compares {@code stepBytes}, or checks one file that differs from its copy. Returns
+   * false if there is no work. After an exception nothing is lost, and the next call starts the
+   * segment again.
    */
   public boolean runStep() {
     try {
@@ -259,7 +265,9 @@ public final class Archiver {
   /** The copy may have been verified long ago, so it is looked for again. */
   private boolean deleteOldestSegment(long start) {
     String name = Positions.getFileName(start);
-    if (disk.prepareArchive().getSize(name) == local.getSize(name)) {
+    Long keptCopySize = keptCopySizes.remove(name);
+    long expectedSize = keptCopySize == null ? local.getSize(name) : keptCopySize;
+    if (disk.prepareArchive().getSize(name) == expectedSize) {
       disk.deleteLocalSegment(start);
     } else {
       verifiedPosition = start;
@@ -281,15 +289,41 @@ public final class Archiver {
     if ((current.offset == 0 && current.archive.getSize(current.name) != current.size)
         || !readNextBytes(local, current).equals(readNextBytes(current.archive, current))) {
       transfer = null;
-      discardCopy(current);
+      if (!current.isNewCopy && isIntactCopyOfDamagedFile(current.archive, current.name)) {
+        if (Positions.isSegmentName(current.name)) {
+          keptCopySizes.put(current.name, current.archive.getSize(current.name));
+        }
+        acceptCopy(current);
+      } else {
+        discardCopy(current);
+      }
       return;
     }
     current.offset += stepBytes;
     if (current.offset >= current.size) {
-      current.archive.syncNames();
-      current.onVerified.run();
-      transfer = null;
+      acceptCopy(current);
     }
+  }
+
+  private void acceptCopy(Transfer current) {
+    current.archive.syncNames();
+    current.onVerified.run();
+    transfer = null;
+  }
+
+  /** Reads up to all of both versions of a segment or a base snapshot. */
+  private boolean isIntactCopyOfDamagedFile(Archive archive, String name) {
+    Disk copies = new ReadOnlyDisk(archive);
+    if (Positions.isSegmentName(name)) {
+      long start = Positions.parseSegmentStart(name);
+      return disk.isOwnCopy(archive, start)
+          && !new SegmentReader(local).isSegmentIntact(start)
+          && new SegmentReader(copies).isSegmentIntact(start);
+    }
+    return BaseFile.parseHeight(name).stream()
+        .anyMatch(
+            height ->
+                !new BaseFile(local, height).isIntact() && new BaseFile(copies, height).isIntact());
   }
 
   /**

@@ -35,6 +35,12 @@ record EventFile(Disk disk, long height) {
   static final int FIRST_GROUP_OFFSET = MAX_GROUPS * Long.BYTES;
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
+  /**
+   * Bounds a damaged offset. The file's own size is not read, since on S3 that costs a request and
+   * evicts the cached pages.
+   */
+  private static final long MAX_FILE_BYTES = 1L << 40;
+
   /** One member's entry in a group's directory. */
   record Entry(long firstBatch, long offset) {}
 
@@ -140,7 +146,7 @@ record EventFile(Disk disk, long height) {
 
   private @Nullable Bytes findFrame(long offset) {
     Frame frame =
-        offset < FIRST_GROUP_OFFSET || offset >= disk.getSize(getName())
+        offset < FIRST_GROUP_OFFSET || offset >= MAX_FILE_BYTES
             ? null
             : Frame.readHeader(disk, getName(), offset, offset, 0);
     return frame == null ? null : frame.readPayload(disk, getName(), offset);

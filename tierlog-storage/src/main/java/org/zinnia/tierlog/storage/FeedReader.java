@@ -77,10 +77,7 @@ final class FeedReader implements EventStore.Reader {
       return known.getValue();
     }
     EventFile.Section section =
-        findLastGroup(
-                fileHeights.length,
-                index -> new GroupId(new EventFile(disk, fileHeights[index]), 0),
-                number)
+        findLastFile(number)
             .flatMap(
                 first ->
                     findLastGroup(
@@ -90,6 +87,23 @@ final class FeedReader implements EventStore.Reader {
             .orElseThrow(() -> describeMissingBatch(number));
     sections.put(section.previous().leafCount(), section);
     return section;
+  }
+
+  /**
+   * Like {@link #findLastGroup} for the first groups of all files. It tries the files that stay
+   * local first, so that a recent batch needs no archive.
+   */
+  private Optional<GroupId> findLastFile(long number) {
+    IntFunction<GroupId> firstGroups =
+        index -> new GroupId(new EventFile(disk, fileHeights[index]), 0);
+    int olderFileCount = Math.max(0, fileHeights.length - ArchivedParts.LOCAL_PART_COUNT);
+    for (int index = fileHeights.length - 1; index >= olderFileCount; index--) {
+      GroupId group = firstGroups.apply(index);
+      if (findEntry(group).filter(entry -> entry.firstBatch() <= number).isPresent()) {
+        return Optional.of(group);
+      }
+    }
+    return findLastGroup(olderFileCount, firstGroups, number);
   }
 
   /** Returns the last readable group whose first batch is at most {@code number}. */

@@ -43,6 +43,15 @@ record SegmentReader(Disk disk) {
             : frame.getEndAddress());
   }
 
+  /** Returns whether all records from {@code start} to its segment's end record are intact. */
+  boolean isSegmentIntact(long start) {
+    Result result = readRecord(start);
+    while (result != null && !(result.record() instanceof SegmentEnd)) {
+      result = readRecord(result.nextPosition());
+    }
+    return result != null;
+  }
+
   /** Returns null if the frame's header is missing or damaged. */
   @Nullable RecordStamp readStamp(long position) {
     Frame frame = readFrame(position);

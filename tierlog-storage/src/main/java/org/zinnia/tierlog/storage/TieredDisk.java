@@ -275,6 +275,12 @@ public final class TieredDisk extends ForwardingDisk {
     return expected != null && actual != null && !actual.equals(expected);
   }
 
+  /** Returns whether a segment in {@code copies} has the identity with which this log sealed it. */
+  boolean isOwnCopy(Archive copies, long start) {
+    SegmentIdentity expected = ownSegments.findIdentity(start);
+    return expected != null && expected.equals(SegmentIdentity.readIdentity(copies, start));
+  }
+
   /** Writes the link if the log has an archive and the file is missing. */
   void writeLink() {
     String name = link;

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -63,9 +62,6 @@ class ArchivedEventsTest {
 
   /** Bug 1050. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1050: the search for a batch starts in the middle of all files",
-      withExceptions = AssertionError.class)
   void provesTheBatchesOfLocalFilesWithoutTheArchive() {
     leaves
         .subList((FILE_COUNT - LOCAL_FILE_COUNT) * BATCHES_PER_FILE, leaves.size())
@@ -76,9 +72,6 @@ class ArchivedEventsTest {
 
   /** Bug 1059: on S3, {@code getSize} is a request, and evicts the object's cached pages. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1059: each frame asks for the size of its file",
-      withExceptions = AssertionError.class)
   void provesArchivedBatchesWithCacheableReadsAlone() {
     leaves.forEach(this::checkLeaf);
 

@@ -6,11 +6,12 @@ import static org.zinnia.tierlog.storage.ModelReplica.openStore;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
-/** Bug 1111: a local segment is damaged after its copy in the archive has been verified. */
+/** Bug 1111: a local file is damaged after its copy in the archive has been verified. */
 class DamagedLocalCopyTest {
   enum Damage {
     HEADER,
@@ -23,15 +24,9 @@ class DamagedLocalCopyTest {
   private final MemoryDisk local = createFormattedDisk();
   private final MemoryDisk archive = new MemoryDisk();
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1111: the archiver takes any difference for another version",
-      withExceptions = AssertionError.class)
-  void aRestartKeepsTheIntactCopyOfASegment() {
-    checkRestart(Damage.MIDDLE);
-  }
-
-  private void checkRestart(Damage damage) {
+  @ParameterizedTest
+  @EnumSource
+  void aRestartKeepsTheIntactCopyOfASegment(Damage damage) {
     TieredDisk disk = openDisk();
     try (SegmentStore store = openStore(disk)) {
       model.appendSyncedRecords(store, 70);
@@ -53,6 +48,21 @@ class DamagedLocalCopyTest {
     assertThat(archive.read(name, 0, size)).isEqualTo(expected);
     assertThat(Positions.listSegmentStarts(local)).hasSize(2);
     new StoreChecker(model).checkLog(openStore(openDisk()));
+  }
+
+  @Test
+  void aRestartKeepsTheIntactCopyOfABaseSnapshot() {
+    PrunedStore replica = new PrunedStore(new SplittableRandom(11));
+    replica.commitBlocks(100);
+    replica.pruneTo(replica.addBase());
+    replica.runArchiver();
+    long height = replica.store.getHorizonHeight();
+    String name = BaseFile.formatName(height);
+    replica.local.flipByte(name, replica.local.getSize(name) - 1);
+
+    replica.runArchiver();
+
+    assertThat(new BaseFile(replica.archive, height).isIntact()).isTrue();
   }
 
   private TieredDisk openDisk() {

@@ -34,6 +34,12 @@ final class S3Archive implements Archive {
         "list", "", client -> streamNames(client).anyMatch(name -> name.endsWith(".log")));
   }
 
+  /** Parts of indexes and events can move before the first segment, so any object counts. */
+  @Override
+  public boolean isPresent() {
+    return objects.call("list", "", client -> streamNames(client).findAny().isPresent());
+  }
+
   @Override
   public boolean hasFile(String name) {
     return findSize(name) >= 0;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.storage.TieredDisk;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
@@ -47,9 +46,6 @@ class S3PresenceTest {
   private final MemoryDisk local = new MemoryDisk();
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1112: an S3 archive without a segment counts as missing",
-      withExceptions = HistoryUnavailableException.class)
   void createsAnEventFileBelowArchivedOnesBeforeAnySegmentIsArchived() {
     openDisk(List.of("events-9")).openFile("events-5").close();
 
