@@ -19,8 +19,11 @@ public final class SegmentCheck {
   private final DerivedState state;
   private final DamageIsolator isolator;
 
-  /** The sizes of intact segments that a crash has left with zeros after their end record. */
-  private final Map<Long, Long> paddedSizesByStart = new HashMap<>();
+  /**
+   * The sizes of checked segments that end in a known hole, or that a crash has left with zeros
+   * after their end record.
+   */
+  private final Map<Long, Long> checkedSizesByStart = new HashMap<>();
 
   private long nextLocalStart;
   private long nextArchivedStart;
@@ -41,7 +44,7 @@ public final class SegmentCheck {
    */
   public void checkNextSegments(long firstLocalPosition, long syncedPosition) {
     long endPosition = Positions.getSegmentStart(syncedPosition);
-    paddedSizesByStart.keySet().removeIf(padded -> padded < state.getIndex().getFirstPosition());
+    checkedSizesByStart.keySet().removeIf(checked -> checked < state.getIndex().getFirstPosition());
     long start = Math.max(nextLocalStart, firstLocalPosition);
     for (int count = 0; count < LOCAL_SEGMENTS_PER_STEP && start < endPosition; count++) {
       start = checkSegment(start);
@@ -76,19 +79,22 @@ public final class SegmentCheck {
     return state.queryDamage(damage -> damage.skipHole(position)) > position;
   }
 
-  /** Returns the start of the next segment that does not end in a known hole. */
+  /**
+   * Returns the start of the next segment to check. A segment that only ends in a known hole is
+   * checked too: a hole that a read has found starts at that read, which may be inside the damage.
+   */
   private long checkSegment(long start) {
     long nextStart = Positions.getNextSegmentStart(start);
-    long holeEnd = state.queryDamage(damage -> damage.skipHole(nextStart - 1));
+    long holeEnd = state.queryDamage(damage -> damage.skipHole(start));
     if (holeEnd >= nextStart) {
       return Positions.getSegmentStart(holeEnd);
     }
     long size = disk.getSize(Positions.getFileName(start));
-    if (!hasEndRecord(start, size) && paddedSizesByStart.getOrDefault(start, -1L) != size) {
+    if (!hasEndRecord(start, size) && checkedSizesByStart.getOrDefault(start, -1L) != size) {
       for (long position = start; position < nextStart; ) {
         position = isolator.checkRecord(position);
       }
-      paddedSizesByStart.put(start, size);
+      checkedSizesByStart.put(start, size);
     }
     return nextStart;
   }

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.zinnia.tierlog.core.port.DamagedStoreException;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.port.StoredBatch;
 
 /** Another process changes the files of an open store. */
 class FileChangeTest {
@@ -104,6 +106,40 @@ class FileChangeTest {
       assertThat(store.getMissingBlockCount()).isZero();
     }
     reopenStore();
+    new StoreChecker(model).checkOpenedStore(store);
+  }
+
+  /** Bug 1014: the bytes before the position of the read were never recorded as a hole. */
+  @ParameterizedTest
+  @EnumSource
+  void repairsAllOfAChangedSegmentThatAReadHasFoundFirst(Change change) throws IOException {
+    model.appendSyncedRecords(store, 100);
+    while (!model.getUnorderedBatches().isEmpty()) {
+      model.appendCommit(store);
+    }
+    model.appendCommit(store);
+    model.writeSnapshot(store);
+    reopenStore();
+    long start = Positions.getNextSegmentStart(0);
+    long lastBatchPosition =
+        model.getBlocks().stream()
+            .flatMap(block -> block.batches().stream())
+            .mapToLong(StoredBatch::position)
+            .filter(position -> Positions.getSegmentStart(position) == start)
+            .max()
+            .orElseThrow();
+    change.applyTo(directory.resolve(Positions.getFileName(start)));
+    assertThatThrownBy(() -> store.readBatch(lastBatchPosition))
+        .isInstanceOf(HistoryUnavailableException.class);
+    model.restoreLostBlocks(store);
+
+    store.checkFiles(0);
+    model.restoreLostBlocks(store);
+    reopenStore();
+
+    LogCursor cursor = new LogCursor(new FileDisk(directory), ModelReplica.CLUSTER_ID);
+    model.getBlocks().forEach(_ -> assertThat(cursor.readNextBlock()).isNotNull());
+    assertThat(cursor.getNewDamage()).isEmpty();
     new StoreChecker(model).checkOpenedStore(store);
   }
 
