@@ -15,6 +15,8 @@ import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.core.port.BlockSource;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.execution.ApplicationFailedException;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Checks;
@@ -140,7 +142,7 @@ final class AuditCommand implements Callable<Integer> {
 
   private Report auditDisk(Auditor auditor, Optional<AuditStateFile> state, Hash clusterId) {
     LogCursor cursor = new LogCursor(openDisk(), clusterId);
-    Optional.ofNullable(cursor.findPrunedStart()).ifPresent(auditor::startFrom);
+    startAtHorizon(auditor, cursor);
     long firstHeight = auditor.getFirstHeight();
     cursor.skipToHeight(firstHeight);
     // A state above damage would hide that from the next audit.
@@ -158,6 +160,21 @@ final class AuditCommand implements Callable<Integer> {
         /* isEndKnown= */ false,
         cursor.getUnverifiedRecordCount(),
         cursor.getNewDamage());
+  }
+
+  static void startAtHorizon(Auditor auditor, LogCursor cursor) {
+    Optional.ofNullable(cursor.findPrunedStart())
+        .ifPresent(start -> startAtHorizon(auditor, start, cursor::checkBaseNotPruned));
+  }
+
+  /** A running replica deletes the state at its horizon once it has a later one. */
+  private static void startAtHorizon(Auditor auditor, PrunedStart start, Runnable checkNotPruned) {
+    try {
+      auditor.startFrom(start);
+    } catch (IllegalStateException | HistoryUnavailableException | CompletionException e) {
+      checkNotPruned.run();
+      throw e;
+    }
   }
 
   private Disk openDisk() {
@@ -182,13 +199,16 @@ final class AuditCommand implements Callable<Integer> {
       if (logEnd != null) {
         auditor.requireCheckpoint(logEnd);
       }
-      new ReplicaBaseSource(client, source, context.getEpochs())
-          .findPrunedStart(
+      ReplicaBaseSource base = new ReplicaBaseSource(client, source, context.getEpochs());
+      base.findPrunedStart(
               new SettlementLedger(context.getGenesis(), cluster.resolveApplications()))
-          .ifPresent(auditor::startFrom);
+          .ifPresent(
+              start ->
+                  startAtHorizon(
+                      auditor, start, () -> base.checkNotPruned(start.horizon().getHeight() + 1)));
       long firstHeight = auditor.getFirstHeight();
       BlockSource blocks =
-          new ReplicaBlockSource(client, source, firstHeight, logEnd == null ? 0 : logEnd.height());
+          new ReplicaBlockSource(base, firstHeight, logEnd == null ? 0 : logEnd.height());
       return createReport(
           auditLog(auditor, blocks, () -> state.ifPresent(AuditStateFile::saveIfDue)),
           firstHeight,

@@ -33,16 +33,18 @@ final class ReplicaBlockSource implements BlockSource {
 
   private final TierlogClient client;
   private final int replica;
+  private final ReplicaBaseSource base;
   private final long minHeight;
   private final Deque<BlockPart> parts = new ArrayDeque<>();
   private long nextHeight;
   private long lastHeight = Long.MAX_VALUE;
 
-  ReplicaBlockSource(TierlogClient client, int replica, long firstHeight, long minHeight) {
+  ReplicaBlockSource(ReplicaBaseSource base, long firstHeight, long minHeight) {
     this.minHeight = minHeight;
     this.nextHeight = firstHeight;
-    this.client = client;
-    this.replica = replica;
+    this.base = base;
+    this.client = base.client();
+    this.replica = base.replica();
   }
 
   @Override
@@ -94,6 +96,7 @@ final class ReplicaBlockSource implements BlockSource {
       try {
         response = client.fetchReplicaBlocks(replica, request, TIMEOUT_MS).join();
       } catch (CompletionException e) {
+        base.checkNotPruned(nextHeight);
         throw new IllegalStateException(
             "replica %d did not supply block %d: %s"
                 .formatted(replica, nextHeight, ErrorReporter.findRootCause(e).getMessage()),

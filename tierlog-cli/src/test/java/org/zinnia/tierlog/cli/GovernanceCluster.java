@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class GovernanceCluster implements AutoCloseable {
   private volatile int isolatedMember = -1;
   private volatile long clockOffsetMs;
   private volatile int hidingMember = -1;
+  private List<ServerInterceptor> interceptors = List.of();
   private int proposalCount;
 
   GovernanceCluster(Path directory) throws IOException {
@@ -154,7 +156,8 @@ final class GovernanceCluster implements AutoCloseable {
           @Override
           public ServerServiceDefinition decorateService(ServerServiceDefinition service) {
             return ServerInterceptors.intercept(
-                service, new HistoryHider(() -> member == hidingMember, servedStates));
+                ServerInterceptors.intercept(service, interceptors),
+                new HistoryHider(() -> member == hidingMember, servedStates));
           }
 
           @Override
@@ -163,6 +166,11 @@ final class GovernanceCluster implements AutoCloseable {
           }
         };
     servers.put(member, ReplicaServer.start(config, hooks));
+  }
+
+  /** Applies to the client API of the replicas that start from now on. */
+  void setInterceptor(ServerInterceptor interceptor) {
+    interceptors = List.of(interceptor);
   }
 
   ReplicaServer getServer(int member) {

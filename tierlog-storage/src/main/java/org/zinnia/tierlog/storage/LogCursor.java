@@ -363,6 +363,15 @@ public final class LogCursor implements BlockSource, CommitReader {
   }
 
   /**
+   * Checks that the horizon of {@link #findPrunedStart} is still the current one.
+   *
+   * @throws IllegalArgumentException if a later one has replaced it
+   */
+  public void checkBaseNotPruned() {
+    checkNotPruned(_ -> true);
+  }
+
+  /**
    * A running replica may have deleted segments since this cursor was opened, which is not damage.
    */
   private void checkNotPruned(Predicate<StoredHorizon> explainsLoss) {
