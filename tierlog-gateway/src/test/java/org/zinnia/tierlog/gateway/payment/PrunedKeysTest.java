@@ -143,6 +143,27 @@ class PrunedKeysTest {
     assertThat(log.listPaidKeys()).containsExactly("kept", "dropped");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1119: a table does not store where its term began",
+      withExceptions = IncompleteTableException.class)
+  void keepsThePrunedKeysAfterASecondPlanFromTheSameBackup() throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("kept")).isEqualTo(SAVED);
+    first.close();
+    pruneLog();
+    int backupSize = log.entries.size();
+    log.truncateLog(backupSize);
+    PrunedModelProcess second = openProcess("a").takeOver();
+    assertThat(second.savePayment("dropped")).isEqualTo(SAVED);
+    second.close();
+    log.truncateLog(backupSize);
+    PrunedModelProcess third = openProcess("a");
+    third.discardedTerm = 1;
+
+    assertThat(third.takeOver().savePayment("kept")).isEqualTo(REPLAYED);
+  }
+
   /** Bug 1025. */
   @Test
   void aTruncatedTableDoesNotStandForPrunedRecordsOfTheResumedLog() throws IOException {

@@ -33,6 +33,10 @@ final class PrunedModelProcess extends ModelProcess
   final KeyIndex keys;
   Optional<Duration> retention = Optional.of(Duration.ofHours(1));
   Optional<Duration> lastRetention = retention;
+
+  /** A term that the log does not descend from, of which it proves no entry to be kept. */
+  long discardedTerm = -1;
+
   int firstProtocolVersion = ProtocolVersion.LATEST;
 
   private final ModelLog modelLog;
@@ -95,6 +99,11 @@ final class PrunedModelProcess extends ModelProcess
   @Override
   public Optional<Duration> findLastLogRetention() {
     return lastRetention;
+  }
+
+  @Override
+  public long getTermEndIndex(long logTerm) {
+    return logTerm == discardedTerm ? 0 : super.getTermEndIndex(logTerm);
   }
 
   @Override
