@@ -279,6 +279,27 @@ class ReadApiTest {
         .containsExactly(1002L);
   }
 
+  /** Bug 1080. Each member has the accounts 0 to 99. */
+  @Test
+  void accountAboveTheMembersCountIsProvenAbsent() {
+    IntStream.range(0, 5).forEach(_ -> api.commitBlock());
+
+    assertThat(readProvenAccounts(99)).map(Account::balance).containsExactly(1000L);
+    assertThat(readProvenAccounts(100)).isEmpty();
+  }
+
+  private List<Account> readProvenAccounts(int accountIndex) {
+    StateResponse response =
+        stub.getBalance(GetBalanceRequest.newBuilder().setAccount(accountIndex).build());
+    AccountsProof.Result result =
+        decodeField(response.getProof(), AccountsProof::decode)
+            .verifyAccounts(
+                new AccountRange(0, accountIndex, accountIndex),
+                verifySummary(response).applicationDigest());
+    assertThat(result.remainder()).isNull();
+    return result.accounts();
+  }
+
   @Test
   void followerGetsTheHistoryAndThenEachNewCertificate() {
     commitSampleLog();

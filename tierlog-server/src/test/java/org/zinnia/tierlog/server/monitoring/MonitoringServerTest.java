@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -10,6 +11,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -23,6 +26,7 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Address;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -91,6 +95,7 @@ class MonitoringServerTest {
             .isEqualTo(readMetricNames("docs/reference/monitoring.md"))
             .containsAll(readMetricNames("deploy/alerts.yml"))
             .containsAll(readMetricNames("deploy/grafana-dashboard.json"));
+        assertCommitTimeoutFollowsBlockInterval(replica);
       }
       // Bug 310: its last commit is recent, but it cannot know what has happened since.
       assertThat(fetchPage("/readyz")).startsWith("503");
@@ -136,6 +141,31 @@ class MonitoringServerTest {
         Conditions.waitUntil("readiness", () -> fetchPage("/readyz").startsWith("200"));
       }
     }
+  }
+
+  /** Bug 1085. The proxy of the ready {@code replica} has a block interval of 6 s. */
+  private static void assertCommitTimeoutFollowsBlockInterval(MonitoredReplica replica)
+      throws Exception {
+    Parameters parameters =
+        new Parameters(100, 50, 6000, 1000, 13_000, 13_000, 5, 8 << 20, 86_400_000, "", null);
+    List<Duration> timeouts = new ArrayList<>();
+    MonitoredReplica proxy =
+        (MonitoredReplica)
+            Proxy.newProxyInstance(
+                MonitoredReplica.class.getClassLoader(),
+                new Class<?>[] {MonitoredReplica.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getParameters" -> parameters;
+                      case "commitFreshNonce" -> timeouts.add((Duration) arguments[0]);
+                      default -> method.invoke(replica, arguments);
+                    });
+
+    Conditions.waitUntil(
+        "readiness",
+        () -> HealthChecks.confirmReadiness(proxy, /* needsHistory= */ true).isEmpty());
+
+    assertThat(timeouts.getLast()).isGreaterThan(Duration.ofSeconds(4 * 6));
   }
 
   private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
