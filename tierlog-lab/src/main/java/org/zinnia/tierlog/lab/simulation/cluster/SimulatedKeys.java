@@ -30,8 +30,8 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  */
 public final class SimulatedKeys {
   /**
-   * The cluster id covers the version, and so decides what each seed runs. Version 5 has no rule
-   * that a replica applies.
+   * The cluster id covers the version, and so decides what each seed runs. Version 5 changes no
+   * rule of agreement or of the ledger.
    */
   private static final int SIMULATED_PROTOCOL_VERSION = 4;
 
