@@ -11,4 +11,5 @@ Fixed. **Found by** an independent model tester, on real processes. A pacs.008 w
 **Cost.** Gateways of 0.4.0 may have accepted such a key. So in a log that was founded before protocol version 5, only the prefix makes a key new after a loss, also in a gap that 0.4.0 has stored.
 
 **Tests.** `DatedKeysApiTest.rejectsAUetrThatIsDatedAheadAlsoOnceItsDateHasCome`; `PrunedKeysTest.aDateMakesAKeyNewOnlyInALogWhoseGatewaysHaveAlwaysCheckedIt`; `KeyGapTest`, whose case for version 4 moved to version 5.
-`RetentionCommandsTest`'s case for bug 750 settled a far later `UETR`. It now expects its rejection, and settles one that is four minutes ahead. The reproduction needs the same change.
+`RetentionCommandsTest`'s case for bug 750 settled a far later `UETR`. It now expects its rejection, and settles one that is four minutes ahead. The reproduction now stops at that rejection.
+The tester judged that weaker, since it missed the bug in the fix. Its own script, which sends the file again once the date has come, holds.

@@ -164,6 +164,23 @@ class PrunedKeysTest {
     assertThat(third.takeOver().savePayment("kept")).isEqualTo(REPLAYED);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1120: a table does not store the indexes of its records without a key",
+      withExceptions = IncompleteTableException.class)
+  void keepsThePrunedKeysIfItStartsAPeriodAfterAPlan() throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("kept")).isEqualTo(SAVED);
+    first.writeCheckpoint();
+    int backupSize = log.entries.size();
+    assertThat(first.savePayment("dropped")).isEqualTo(SAVED);
+    first.close();
+    log.truncateLog(backupSize);
+    pruneLog();
+
+    assertThat(openProcess("a", "b").takeOver().savePayment("dropped")).isEqualTo(SAVED);
+  }
+
   /** Bug 1025. */
   @Test
   void aTruncatedTableDoesNotStandForPrunedRecordsOfTheResumedLog() throws IOException {
