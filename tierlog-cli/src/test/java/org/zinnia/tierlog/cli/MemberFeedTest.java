@@ -157,6 +157,39 @@ class MemberFeedTest {
     }
   }
 
+  /** Bug 1101: expiries share an index, so only their own cursors separate them. */
+  @Test
+  void aFeedResumesBetweenTwoExpiriesOfOneIndex(@TempDir Path directory) throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      cluster.applyChanges("--app-setting default_currency=EUR");
+      TierlogClient client =
+          context.newClient(0, cluster.readClientKey(0)).setStreams(0, 1).connect().join();
+      Leg leg =
+          new Leg(new AccountId(0, 0), new AccountId(MEMBER, 0), 1, CurrencyCode.parse("EUR"));
+      Bytes reserve =
+          new LedgerInstruction.Reserve(System.currentTimeMillis() + 90_000, List.of(leg))
+              .toBytes();
+      client.submit(reserve).receipt().join();
+      client.submit(reserve).receipt().join();
+      cluster.setClockOffsetMs(90_000);
+      Polling.waitUntil(
+          Duration.ofMinutes(2), () -> client.findReservation(1).join().value().isEmpty());
+      client
+          .submit(new Transfer(leg.payer(), leg.payee(), 1, Bytes.EMPTY).toBytes())
+          .receipt()
+          .join();
+
+      List<FeedEntry> expiries = readOtherEvents(client, FeedCursor.createAtIndex(2), 3);
+
+      assertThat(expiries).map(FeedEntry::getExpiredId).containsExactly(0L, 1L);
+      assertThat(readOtherEvents(client, expiries.getFirst().cursor(), 3)).isEqualTo(expiries);
+      assertThat(readOtherEvents(client, expiries.getLast().cursor(), 3))
+          .containsExactly(expiries.getLast());
+    }
+  }
+
   private static List<FeedEntry> readOtherEvents(
       TierlogClient client, FeedCursor start, long endIndex) {
     List<FeedEntry> events = new ArrayList<>();

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 class TimedSignerTest {
   /** Bug 1061. */
   @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void failsIfTheHsmHangsDuringTheLogin() {
     CompletableFuture<Signer> login = new CompletableFuture<>();
 

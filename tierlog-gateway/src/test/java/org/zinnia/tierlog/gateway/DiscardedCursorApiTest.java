@@ -23,7 +23,8 @@ import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.protocol.json.Json;
 
 /** Bug 1022: a plan has kept the log below index 2, after which a payment has taken index 2. */
-@Timeout(120)
+// A feed that is not refused never ends, and HttpCaller ignores interrupts.
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiscardedCursorApiTest {
   private static GatewayFixture fixture;
   private static HttpCaller caller;
