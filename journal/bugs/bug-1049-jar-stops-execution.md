@@ -19,3 +19,5 @@ then for 20 and for 60, and is tried again each time. A first version retried af
 
 **Cost.** A block that exhausts the heap ends one more process before it is refused, and ends another after each delay until the jar is replaced. Three kills, of which the last two hit the same block's execution, delay that block by 5 minutes,
 unless a quorum executes it. The marker gains a count; that of 0.4.0 is still read.
+
+**A remainder.** An independent model tester found that a plain `Throwable`, which is neither an exception nor an error, still stopped execution and reached the log. It now counts as a checked exception.

@@ -102,7 +102,7 @@ public final class ApplicationMachine implements StateMachine {
       return call.apply(started);
     } catch (OutOfMemoryError e) {
       throw e;
-    } catch (Exception | Error e) {
+    } catch (Throwable e) {
       throw new ApplicationFailedException(e.getClass().getName(), new RedactedException(e));
     }
   }

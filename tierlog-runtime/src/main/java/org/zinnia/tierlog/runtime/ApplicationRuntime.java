@@ -173,7 +173,7 @@ public final class ApplicationRuntime {
     int length = instruction.payload().limit();
     try {
       instance.application.prefetchRows(instruction, prefetcher);
-    } catch (Exception e) {
+    } catch (Throwable e) {
       checkRollback(e);
       // A hint cannot affect an outcome, and execution reports the same fault.
     }
@@ -187,7 +187,7 @@ public final class ApplicationRuntime {
     try {
       outcome = instance.application.executeInstruction(instruction, context);
       instance.declarations.checkOutcome(outcome);
-    } catch (Exception e) {
+    } catch (Throwable e) {
       reportException(instruction.index(), e);
       outcome = OutcomeCode.APPLICATION_ERROR;
     }
@@ -204,7 +204,7 @@ public final class ApplicationRuntime {
     try {
       instance.application.onRejection(instruction, outcome, instance.context);
       instance.context.commitOnlyEvents();
-    } catch (Exception e) {
+    } catch (Throwable e) {
       reportException(instruction.index(), e);
       instance.context.rollBackTransaction();
     }
@@ -218,7 +218,7 @@ public final class ApplicationRuntime {
     try {
       instance.application.endBlock(context);
       context.commitTransaction();
-    } catch (Exception e) {
+    } catch (Throwable e) {
       reportException(FeedEvent.NO_INDEX, e);
       context.rollBackTransaction();
     }
@@ -245,7 +245,7 @@ public final class ApplicationRuntime {
   }
 
   /** Reflection and futures wrap an {@link Error}, which must stop execution all the same. */
-  private void reportException(long index, Exception exception) {
+  private void reportException(long index, Throwable exception) {
     checkRollback(exception);
     Throwable cause = exception;
     for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
@@ -262,7 +262,10 @@ public final class ApplicationRuntime {
   }
 
   /** Kotlin, Scala and Lombok let a checked exception out of a method that declares none. */
-  private void checkRollback(Exception exception) {
+  private void checkRollback(Throwable exception) {
+    if (exception instanceof Error error) {
+      throw error;
+    }
     if (!rollsBackCheckedExceptions && !(exception instanceof RuntimeException)) {
       throw new UndeclaredThrowableException(exception);
     }

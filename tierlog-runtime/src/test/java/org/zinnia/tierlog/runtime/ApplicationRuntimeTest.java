@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.application.Application;
@@ -167,8 +168,13 @@ class ApplicationRuntimeTest {
 
   /** Bug 1049: a checked exception stopped execution on every replica. */
   @ParameterizedTest
-  @ValueSource(strings = {"prefetchRows", "executeInstruction", "onRejection", "endBlock"})
-  void aCheckedExceptionIsRolledBackFromProtocolVersion5(String throwingMethod) {
+  @CsvSource({
+    "prefetchRows, false", "executeInstruction, false", "onRejection, false", "endBlock, false",
+    "prefetchRows, true", "executeInstruction, true", "onRejection, true", "endBlock, true"
+  })
+  void aCheckedExceptionIsRolledBackFromProtocolVersion5(
+      String throwingMethod, boolean isPlainThrowable) {
+    Throwable thrown = isPlainThrowable ? new Throwable() : new EOFException();
     Schema schema = new ScriptedApplication((_, _) -> REJECTED).getSchema();
     Application application =
         new Application() {
@@ -201,9 +207,9 @@ class ApplicationRuntimeTest {
           }
 
           @SuppressWarnings("unchecked")
-          private <T extends Exception> void throwIn(String method) throws T {
+          private <T extends Throwable> void throwIn(String method) throws T {
             if (method.equals(throwingMethod)) {
-              throw (T) new EOFException();
+              throw (T) thrown;
             }
           }
         };
@@ -221,7 +227,8 @@ class ApplicationRuntimeTest {
               executeOne(earlier);
               earlier.endBlock();
             })
-        .hasRootCauseInstanceOf(EOFException.class);
+        .rootCause()
+        .isSameAs(thrown);
   }
 
   @Test
