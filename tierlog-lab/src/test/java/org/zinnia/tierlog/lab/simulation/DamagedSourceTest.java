@@ -23,15 +23,25 @@ class DamagedSourceTest {
   /** The backfill outlasts the plan's wait. */
   private static final int BACKFILL_BYTES_PER_SECOND = 44 << 10;
 
-  private final Cluster cluster =
-      Fixtures.startCluster(
-          SnapshotCluster.createSpec(4, 1, BACKFILL_BYTES_PER_SECOND), _ -> List.of(), 0);
-  private final Machine survivor = cluster.getSite(0);
-  private final List<Machine> emptied = Fixtures.getMachines(cluster, 1, 2, 3);
+  private Cluster cluster;
+  private Machine survivor;
+  private List<Machine> emptied;
+
+  @Test
+  void aFastBackfillEndsWithinThePlansWaitAndNeedsNoSourceAfterwards() {
+    checkPlan(
+        32 << 20,
+        () -> {
+          cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS - 1000);
+          survivor.killProcess();
+          cluster.getScheduler().runFor(30_000);
+          assertThat(emptied).allMatch(machine -> machine.getStatus().isActive());
+        });
+  }
 
   @Test
   void aPlanKeepsTheIntactBlocksOnBothSidesOfTheLostOne() {
-    checkPlan(/* isSourceRestarted= */ false);
+    checkPlan(BACKFILL_BYTES_PER_SECOND, () -> runUntilSourceExits(/* isSourceRestarted= */ false));
   }
 
   @Test
@@ -39,10 +49,31 @@ class DamagedSourceTest {
       value = "Bug 1117: a restarted source exits before its history is copied",
       withExceptions = HistoryUnavailableException.class)
   void aPlanKeepsThemIfTheSourceRestartsDuringTheBackfill() {
-    checkPlan(/* isSourceRestarted= */ true);
+    checkPlan(BACKFILL_BYTES_PER_SECOND, () -> runUntilSourceExits(/* isSourceRestarted= */ true));
   }
 
-  private void checkPlan(boolean isSourceRestarted) {
+  private void runUntilSourceExits(boolean isSourceRestarted) {
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
+    assertThat(emptied)
+        .allMatch(
+            machine ->
+                machine.getStatus().isActive() && machine.getStatus().missingBlockCount() > 32);
+    assertThatThrownBy(
+            () -> {
+              if (isSourceRestarted) {
+                RepairCluster.restartProcess(survivor);
+              }
+              cluster.getScheduler().runFor(600_000);
+            })
+        .isInstanceOf(DiscardedLogException.class);
+  }
+
+  private void checkPlan(int backfillBytesPerSecond, Runnable afterSubmission) {
+    cluster =
+        Fixtures.startCluster(
+            SnapshotCluster.createSpec(4, 1, backfillBytesPerSecond), _ -> List.of(), 0);
+    survivor = cluster.getSite(0);
+    emptied = Fixtures.getMachines(cluster, 1, 2, 3);
     cluster.getScheduler().runUntil(() -> survivor.getLog().getCommittedHeight() > 400, 120_000);
     CommittedBlock lost = findBlockWithBatch(40);
     List<CommittedBlock> intact =
@@ -64,19 +95,7 @@ class DamagedSourceTest {
 
     SimulatedOperators operators = new SimulatedOperators(cluster);
     operators.submitPlan(operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER));
-    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
-    assertThat(emptied)
-        .allMatch(
-            machine ->
-                machine.getStatus().isActive() && machine.getStatus().missingBlockCount() > 32);
-    assertThatThrownBy(
-            () -> {
-              if (isSourceRestarted) {
-                RepairCluster.restartProcess(survivor);
-              }
-              cluster.getScheduler().runFor(600_000);
-            })
-        .isInstanceOf(DiscardedLogException.class);
+    afterSubmission.run();
 
     for (CommittedBlock block : intact) {
       assertThat(emptied)
