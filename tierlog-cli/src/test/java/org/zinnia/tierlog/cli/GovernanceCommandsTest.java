@@ -209,6 +209,29 @@ class GovernanceCommandsTest {
         .assertSuccess();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1121: a starting replica does not read the boundaries offered to its peers",
+      withExceptions = AssertionError.class)
+  void anEmptiedFounderWithRotatedKeysStartsWhileOnlyALaterMemberHasTheLog() throws Exception {
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    cluster.updateMember(0, "--rotate replica");
+    cluster.waitUntilActive(0);
+    waitForHeight(4, cluster.getServer(0).getStatus().checkpoint().height() + 4);
+    List.of(0, 1, 2, 3).forEach(cluster::stopReplica);
+    for (int member = 0; member < 4; member++) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+    }
+    for (int member = 1; member < 4; member++) {
+      cluster.startReplica(member);
+    }
+
+    assertThatNoException().isThrownBy(() -> cluster.startReplica(0));
+  }
+
   /** Bug 6: every proposal with the default validity had already expired. */
   @Test
   void aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime() throws Exception {
