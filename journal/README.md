@@ -68,6 +68,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Replacing leaders and hubs at full load](leader-changes.md)
 - [Returning the lead to the leader region](leader-transfer.md)
 - [Suspicions that were tried without a find](leads.md)
+- [Open leads and gaps in the tests](open-leads.md)
 - [New members start as learners](learners.md)
 - [Assumptions about libraries and the file system](library-assumptions.md)
 - [Load generator and history checker](load-generator-and-checker.md)
