@@ -22,7 +22,7 @@
 With the fix, 1,000 started three times of three, in 227 to 238 s.
 
 **Open.** 300 cold processes on 32 cores still collapse under a step to 1,000/s; [packed-machine.md](../packed-machine.md) has those attempts.
-They also collapse under a ramp, which `2df30fc` survived in [three alternating pairs](../../docs/reference/performance-one-machine.md#300-processes). That is a regression, and its cause was not traced.
+They also collapse under a ramp, which `2df30fc` survived in [three alternating pairs](../../docs/reference/performance-one-machine.md#300-processes). That is a regression, which [a later entry](bug-74-packed-lab-regression.md) traces.
 In one more run, receipts fell to under 130 a second once the ramp passed about 300/s, and the replicas' logs had only 159 lines about new lane leaders.
 
 **Tests.** `StartupClockTest`, `StatusTableTest` and `ResourceCheckTest` check the three parts alone. `PackedLabTest` is an expected failure for the latency. It needs a whole machine, so CI skips it.
