@@ -41,11 +41,14 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
 
   /**
    * Where replicas share cores, the optimising compiler would starve them, and is off. C1 has no
-   * SHA-256 intrinsic, so hashing moves to the native provider.
+   * SHA-256 intrinsic, so hashing moves to the native provider. Code that runs once in a long round
+   * would stay interpreted for minutes at the default thresholds; see
+   * journal/bugs/bug-74-packed-lab.md.
    */
   private static final List<String> SHARED_CORE_OPTIONS =
       List.of(
           "-XX:TieredStopAtLevel=1",
+          "-XX:CompileThresholdScaling=0.1",
           // Method profiles only help the optimising compiler, and their replay needs a thread.
           "-XX:+UnlockDiagnosticVMOptions",
           "-XX:-AOTReplayTraining",
