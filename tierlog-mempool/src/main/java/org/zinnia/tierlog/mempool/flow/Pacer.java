@@ -78,9 +78,17 @@ public final class Pacer {
   /** Larger batches spend longer in each stage, so their order window is this much larger. */
   private static final double LARGE_BATCH_ORDER_FACTOR = 1.25;
 
+  /**
+   * The lane interval for which {@link Cost#computeRoundCost} holds. Packed replicas are late
+   * because of the fixed cost of rounds, which smaller batches do not lower. Their least windows
+   * therefore grow with their interval, or each late round would lower the throughput further.
+   */
+  private static final int ROUND_COST_INTERVAL_MS = 50;
+
   private final LoadMeter load;
   private final int lane;
   private final Timing timing;
+  private final boolean isPacked;
   private final long roundCost;
   private final boolean isCommitteeLarge;
   private final long maxOrderWindow;
@@ -109,7 +117,10 @@ public final class Pacer {
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
     this.timing = Timing.derive(parameters);
-    this.roundCost = Cost.computeRoundCost(committeeSize);
+    this.isPacked = Parameters.isPackedInterval(timing.laneIntervalMs());
+    this.roundCost =
+        Cost.computeRoundCost(committeeSize)
+            * (isPacked ? timing.laneIntervalMs() / ROUND_COST_INTERVAL_MS : 1);
     this.isCommitteeLarge = committeeSize >= LARGE_COMMITTEE_SIZE;
     this.minVoteWindow = roundCost;
     this.maxOrderWindow = parameters.laneWindowBytes();
@@ -173,7 +184,9 @@ public final class Pacer {
 
   /** Returns the credit that the leader may grant in all: what it delivers in a credit window. */
   public long getCreditPool() {
-    return Math.min(maxOrderWindow, (long) (getCostPerMs() * timing.creditWindowMs()));
+    long minPool = isPacked ? MIN_ORDER_VOTE_WINDOWS * minVoteWindow : 0;
+    return Math.min(
+        maxOrderWindow, Math.max(minPool, (long) (getCostPerMs() * timing.creditWindowMs())));
   }
 
   /** Returns whether the leader has had a backlog within the last target delay. */
