@@ -33,6 +33,13 @@ final class ViewTimer {
   private static final int COLD_TIMEOUT_COUNT = 8;
 
   private static final int COLD_TIMEOUT_FACTOR = 3;
+
+  /**
+   * A round without progress for this many base timeouts has lacked a quorum. Its successor shares
+   * the replicas with reconnections and a backlog, and so gets a cold process's time to commit.
+   */
+  private static final int OUTAGE_TIMEOUT_COUNT = 4;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EngineConfig config;
@@ -70,7 +77,12 @@ final class ViewTimer {
   /** Rounds advance only by quorum, so the backoff does not grow while a quorum is absent. */
   void onNewRound() {
     failedRoundCount = Math.min(failedRoundCount + 1, FREE_ROUND_COUNT + MAX_BACKOFF_FACTOR - 1);
+    boolean endsOutage =
+        clock.getNowMs() - lastProgressMs >= (long) OUTAGE_TIMEOUT_COUNT * config.baseTimeoutMs();
     restartRound();
+    if (endsOutage) {
+      deferFirstCommit((COLD_TIMEOUT_FACTOR - 1L) * config.baseTimeoutMs());
+    }
   }
 
   private void restartRound() {

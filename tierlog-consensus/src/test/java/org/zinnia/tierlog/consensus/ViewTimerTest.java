@@ -58,6 +58,22 @@ class ViewTimerTest {
     assertThat(clock.getNowMs()).isEqualTo(560).isLessThan(config.getSilenceTimeoutMs());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 6", "true, 1"})
+  void onlyTheFirstLeaderAfterAnOutageGetsThreeTimeoutsUnlessItIsSilent(
+      boolean isSilent, int expectedHalfTimeouts) {
+    assertThat(expiresWithin(TIMEOUT_MS)).isTrue();
+    advanceTime(10 * TIMEOUT_MS);
+    timer.pollSilence();
+    timer.onNewRound();
+    isLeaderSilent = isSilent;
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedHalfTimeouts * (TIMEOUT_MS / 2L));
+
+    timer.onNewRound();
+    isLeaderSilent = false;
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(TIMEOUT_MS);
+  }
+
   @Test
   void aStallOfThisProcessDoesNotCountAsSilence() {
     advanceTime(TIMEOUT_MS - 1);
