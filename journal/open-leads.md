@@ -19,4 +19,15 @@ Independent model testers noted these without showing them twice. Unless a row s
 - No test covers `HorizonReads` or the release of the state for bug 1045, the two changes of `Replica` for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
 - The simulator founds its clusters at protocol version 4, because the cluster id decides each seed's scenario. It must move to version 5 once that changes a rule of agreement or of the ledger.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.
-- No fix of this release has had its cost in speed measured.
+- No single fix has had its cost in speed measured, apart from those of bug 74, which no tester has tried. The table below covers all fixes together.
+
+## Recovery with all fixes
+
+28 members at 10,000/s on 32 cores of an AMD EPYC guest, in three alternating runs, with a split of 10 s and then a power cut. Everything was saved in each run.
+
+| Figure | 0.4.0 | With the fixes |
+|---|---|---|
+| Longest wait after the split, in s | 3.7, 2.7, 3.1 | 2.4, 2.7, 3.1 |
+| Longest wait after the power cut, in s | 9.5, 7.4, 8.7 | 8.0, 7.8, 10.6 |
+| p99 of the last 10 s, in ms | 473, 460, 493 | 414, 419, 559 |
+| CPU time of the run, in s | 2,632, 2,655, 2,697 | 2,667, 2,654, 2,851 |
