@@ -17,7 +17,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 ## Gaps in the tests
 
 - No test covers `HorizonReads` or the release of the state for bug 1045, the two changes of `Replica` for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
-- The simulator founds its clusters at protocol version 4, because the cluster id decides each seed's scenario. It must move to version 5 once that changes a rule of agreement or of the ledger.
+- Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.
 - No single fix has had its cost in speed measured, apart from those of bug 74, which no tester has tried. The table below covers all fixes together.
 

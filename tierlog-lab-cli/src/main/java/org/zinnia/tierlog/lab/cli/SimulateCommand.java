@@ -18,6 +18,7 @@ import org.zinnia.tierlog.lab.simulation.RunResult;
 import org.zinnia.tierlog.lab.simulation.Scenario;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,6 +82,12 @@ final class SimulateCommand implements Callable<Integer> {
   boolean hasRetention;
 
   @Option(
+      names = "--protocol-version",
+      paramLabel = "V",
+      description = "Protocol version of the genesis, from 4 on. Default: ${DEFAULT-VALUE}.")
+  int protocolVersion = ProtocolVersion.LATEST;
+
+  @Option(
       names = "--threads",
       paramLabel = "T",
       description = "Number of seeds that run at once. Default: one for each core.")
@@ -107,7 +114,8 @@ final class SimulateCommand implements Callable<Integer> {
             hasGovernance,
             hasDiskLoss,
             hasRetention,
-            hasObservers);
+            hasObservers,
+            protocolVersion);
     Campaign.Summary summary =
         new Campaign(overrides, isTraced ? output::printProgress : null, loadApplication())
             .runSeeds(
@@ -155,7 +163,7 @@ final class SimulateCommand implements Callable<Integer> {
     RunResult.Failure failure = Objects.requireNonNull(result.failure());
     return String.format(
         Locale.ROOT,
-        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s%s%s --trace%n",
+        "Seed %d violates %s at %d ms: %s%n  Scenario: %s%n  Replay: tierlog simulate --seed %d%s%s%s%s%s%s%s --trace%n",
         result.seed(),
         failure.invariant(),
         result.simulatedMs(),
@@ -167,6 +175,7 @@ final class SimulateCommand implements Callable<Integer> {
         networkFile == null ? "" : " --network " + networkFile,
         (hasGovernance ? " --governance" : "") + (hasObservers ? " --observers" : ""),
         (hasDiskLoss ? " --disk-loss" : "") + (hasRetention ? " --retention" : ""),
+        protocolVersion == ProtocolVersion.LATEST ? "" : " --protocol-version " + protocolVersion,
         applicationOptions.formatOptions());
   }
 

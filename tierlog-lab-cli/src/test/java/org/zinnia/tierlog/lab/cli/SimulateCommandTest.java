@@ -31,7 +31,7 @@ class SimulateCommandTest {
   @ParameterizedTest
   @ValueSource(strings = {"410001 --governance", "410116 --governance", "424500"})
   void largeInstructionsAreSavedInTimeWithOtherSeeds(String seedOptions) {
-    assertThat(runCommand("simulate --seed " + seedOptions))
+    assertThat(runCommand("simulate --protocol-version 4 --seed " + seedOptions))
         .as("%s", out)
         .isEqualTo(ExitCodes.SUCCESS);
   }
@@ -39,7 +39,7 @@ class SimulateCommandTest {
   /** Bug 289. */
   @Test
   void aRecordIsOrderedAfterAMemberHasRunAsTwins() {
-    runCommand("simulate --seed 514364 --governance");
+    runCommand("simulate --protocol-version 4 --seed 514364 --governance");
 
     assertThat(out.toString() + err).doesNotContain("stuck: record");
   }
@@ -47,7 +47,8 @@ class SimulateCommandTest {
   /** Bug 160. */
   @Test
   void aResumedLaneRepeatsNoView() {
-    assertThat(runCommand("simulate --seed 200146 --disk-loss")).isEqualTo(ExitCodes.SUCCESS);
+    assertThat(runCommand("simulate --protocol-version 4 --seed 200146 --disk-loss"))
+        .isEqualTo(ExitCodes.SUCCESS);
   }
 
   @Test

@@ -8,7 +8,9 @@ import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.AllReplicasRecover;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
@@ -80,6 +82,7 @@ public final class DiskLossChaos {
 
   private void injectFault() {
     List<Machine> targets = new ArrayList<>(cluster.getHonestMachines());
+    targets.addAll(listStandbys());
     Collections.shuffle(targets, random);
     targets = targets.subList(0, 1 + random.nextInt(1 + random.nextInt(targets.size())));
     switch (random.nextInt(5)) {
@@ -89,6 +92,15 @@ public final class DiskLossChaos {
       case 3 -> loseDisks("restored directory", targets, Machine::restoreDataDirectory);
       default -> loseDisks("copied mark", targets, Machine::copyMark);
     }
+  }
+
+  private List<Machine> listStandbys() {
+    Configuration configuration = cluster.getLatestEpoch().getConfiguration();
+    return configuration.observers().listIds().stream()
+        .filter(NodeIds::isStandby)
+        .map(id -> cluster.getSite(configuration.getNodeId(id)))
+        .filter(Machine::isHonest)
+        .toList();
   }
 
   private void loseDisks(String description, List<Machine> targets, Consumer<Machine> loss) {
@@ -108,7 +120,7 @@ public final class DiskLossChaos {
     long intactCount =
         validators.getMembers().stream()
             .filter(member -> member != excluded.getMember())
-            .map(member -> cluster.getMachines().get(member).getStatus())
+            .map(member -> cluster.getVotingSite(member).getStatus())
             .filter(
                 status ->
                     status != null

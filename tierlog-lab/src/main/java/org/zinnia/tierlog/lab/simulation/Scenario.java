@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.CommitteeAssignment;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.storage.StoreOptions;
 
@@ -52,7 +53,8 @@ public record Scenario(
       boolean hasGovernance,
       boolean hasDiskLoss,
       boolean hasRetention,
-      boolean hasObservers) {
+      boolean hasObservers,
+      int protocolVersion) {
     public static final Overrides NONE = new Overrides(null, null, null, false, false);
 
     /** Creates overrides for clusters that keep all history and have no observers. */
@@ -72,10 +74,32 @@ public record Scenario(
           /* hasObservers= */ false);
     }
 
+    /** Creates overrides for {@link ClusterSpec#DEFAULT_PROTOCOL_VERSION}. */
+    public Overrides(
+        @Nullable Integer memberCount,
+        @Nullable Integer committeeCount,
+        @Nullable NetworkProfile network,
+        boolean hasGovernance,
+        boolean hasDiskLoss,
+        boolean hasRetention,
+        boolean hasObservers) {
+      this(
+          memberCount,
+          committeeCount,
+          network,
+          hasGovernance,
+          hasDiskLoss,
+          hasRetention,
+          hasObservers,
+          ClusterSpec.DEFAULT_PROTOCOL_VERSION);
+    }
+
     public Overrides {
-      Checks.checkArgument(
-          !hasObservers || !(hasGovernance || hasDiskLoss),
-          "--observers excludes --governance and --disk-loss");
+      Checks.checkRange(
+          "protocol version",
+          protocolVersion,
+          ClusterSpec.DEFAULT_PROTOCOL_VERSION,
+          ProtocolVersion.LATEST);
       if (memberCount != null) {
         Checks.checkRange("member count", memberCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);
       }
@@ -166,6 +190,7 @@ public record Scenario(
         new Scenario(
             seed,
             cluster
+                .withProtocolVersion(overrides.protocolVersion())
                 .withLaterMembers(overrides.hasGovernance() ? LATER_MEMBER_COUNT : 0)
                 .withObservers(overrides.hasObservers() ? SimulatedObservers.SITE_IDS : List.of()),
             clientCount,

@@ -3,8 +3,10 @@ package org.zinnia.tierlog.lab.simulation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
@@ -33,7 +35,7 @@ final class SimulatedGovernance {
   private final Cluster cluster;
   private final RandomGenerator random;
 
-  /** The records that a quorum has signed, indexed by the configuration that they change. */
+  /** The records that a quorum has signed, in that order. */
   private final List<GovernanceRecord> signedRecords = new ArrayList<>();
 
   private int startedMemberCount;
@@ -46,6 +48,11 @@ final class SimulatedGovernance {
   }
 
   void start() {
+    // An earlier record may have admitted observers.
+    LongStream.rangeClosed(0, cluster.getLatestEpoch().getNumber())
+        .mapToObj(number -> cluster.getEpoch(number).getStartCheckpoint().getGovernanceRecord())
+        .filter(Objects::nonNull)
+        .forEach(signedRecords::add);
     cluster.addObserver(new ConfigurationIsEnforced(cluster, signedRecords));
     runSteps();
   }
@@ -60,7 +67,7 @@ final class SimulatedGovernance {
       // A promotion may have raised the quorum, and has changed the signers' indexes.
       if (record.findFault(epoch, 0) != null) {
         record = signProposal(epoch, record.proposal(), epoch.getValidators().getQuorum());
-        signedRecords.set(signedRecords.size() - 1, record);
+        signedRecords.add(record);
       }
       pickValue(cluster.getMachines()).submitGovernance(record);
     } else if (isProposing && random.nextInt(MEAN_STEPS_PER_RECORD) == 0) {
@@ -80,12 +87,15 @@ final class SimulatedGovernance {
     if (!cluster.getScheduler().runUntil(() -> !isPending(), timeoutMs)) {
       throw new ProgressResumes(cluster)
           .createViolation(
-              "stuck: record %d is not in effect after %d ms", signedRecords.size(), timeoutMs);
+              "stuck: record %d is not in effect after %d ms",
+              signedRecords.getLast().proposal().configurationNumber(), timeoutMs);
     }
   }
 
   private boolean isPending() {
-    return cluster.getLatestEpoch().getConfiguration().number() < signedRecords.size();
+    return !signedRecords.isEmpty()
+        && cluster.getLatestEpoch().getConfiguration().number()
+            < signedRecords.getLast().proposal().configurationNumber();
   }
 
   private GovernanceRecord drawInvalidRecord(Epoch epoch) {
@@ -119,7 +129,7 @@ final class SimulatedGovernance {
           new MemberChange(
               owner,
               replaceClientKey(
-                  current.getMember(owner),
+                  current.memberships().get(owner).member(),
                   SimulatedKeys.createClientSigner(owner, number).getPublicKey())));
     } else if (kind == 4) {
       committeeCount = 1 + random.nextInt(spec.committeeCount());
@@ -154,7 +164,7 @@ final class SimulatedGovernance {
                 Collectors.toMap(
                     signer -> signer,
                     signer ->
-                        SimulatedKeys.findVoteSigner(signer, epoch.getConfiguration())
+                        SimulatedKeys.findApprovalSigner(signer, epoch.getConfiguration())
                             .sign(message))));
   }
 

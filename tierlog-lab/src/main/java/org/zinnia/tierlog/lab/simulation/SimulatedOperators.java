@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -110,7 +112,9 @@ final class SimulatedOperators {
                 Instant.ofEpochMilli(
                     Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
     return new RecoveryCertificate(
-        plan, signMessage(epoch, epoch.getValidators().createMessage(plan)));
+        plan,
+        signMessage(
+            epoch, epoch.getValidators().createMessage(plan), SimulatedKeys::findVoteSigner));
   }
 
   void submitPlan(RecoveryCertificate certificate) {
@@ -145,9 +149,7 @@ final class SimulatedOperators {
                             new ObserverChange(
                                 id, SimulatedKeys.createMember(cluster.getSpec(), id, 0)))
                     .toList());
-    GovernanceRecord record =
-        new GovernanceRecord(
-            proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
+    GovernanceRecord record = new GovernanceRecord(proposal, signProposal(epoch, proposal));
     cluster.getHonestMachines().forEach(machine -> machine.submitGovernance(record));
   }
 
@@ -167,9 +169,7 @@ final class SimulatedOperators {
             removedMembers,
             current.committeeCount(),
             current.parameters().withEpochDurationMs(current.parameters().epochDurationMs() + 1));
-    GovernanceRecord record =
-        new GovernanceRecord(
-            proposal, signMessage(epoch, proposal.createMessage(epoch.getClusterId())));
+    GovernanceRecord record = new GovernanceRecord(proposal, signProposal(epoch, proposal));
     cluster.getMachines().forEach(machine -> machine.submitGovernance(record));
   }
 
@@ -189,12 +189,17 @@ final class SimulatedOperators {
     return false;
   }
 
-  private static AggregateSignature signMessage(Epoch epoch, Bytes message) {
+  private static AggregateSignature signProposal(Epoch epoch, GovernanceProposal proposal) {
+    return signMessage(
+        epoch, proposal.createMessage(epoch.getClusterId()), SimulatedKeys::findApprovalSigner);
+  }
+
+  private static AggregateSignature signMessage(
+      Epoch epoch, Bytes message, BiFunction<Integer, Configuration, Signer> findSigner) {
     ValidatorSet validators = epoch.getValidators();
     Map<Integer, Bytes> signatures = new TreeMap<>();
     for (int member : validators.getMembers().subList(0, validators.getQuorum())) {
-      signatures.put(
-          member, SimulatedKeys.findVoteSigner(member, epoch.getConfiguration()).sign(message));
+      signatures.put(member, findSigner.apply(member, epoch.getConfiguration()).sign(message));
     }
     return Objects.requireNonNull(validators.aggregate(signatures));
   }

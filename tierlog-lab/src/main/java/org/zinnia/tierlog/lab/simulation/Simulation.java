@@ -127,6 +127,7 @@ public final class Simulation {
       case NONE -> chaos.runFaults();
       case RECOVERABLE -> {
         diskLoss.runFaults(chaos);
+        observers.stopSteps();
         diskLoss.recoverCluster();
       }
       case UNLIMITED -> {

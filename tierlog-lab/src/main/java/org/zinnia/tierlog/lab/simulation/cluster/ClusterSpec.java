@@ -24,7 +24,14 @@ public record ClusterSpec(
     Parameters parameters,
     StoreOptions storeOptions,
     SyncOptions syncOptions,
-    List<MachineSpec> machines) {
+    List<MachineSpec> machines,
+    int protocolVersion) {
+
+  /**
+   * The cluster id covers the protocol version, and so decides what each seed runs. Tests that name
+   * no version keep their scenarios under this one.
+   */
+  public static final int DEFAULT_PROTOCOL_VERSION = 4;
 
   /**
    * One machine.
@@ -47,7 +54,8 @@ public record ClusterSpec(
         SyncOptions.derive(derived),
         IntStream.range(0, memberCount)
             .mapToObj(member -> new MachineSpec(member, ServerHooks.NONE, true))
-            .toList());
+            .toList(),
+        DEFAULT_PROTOCOL_VERSION);
   }
 
   public ClusterSpec withEpochDurationMs(long durationMs) {
@@ -68,17 +76,50 @@ public record ClusterSpec(
 
   public ClusterSpec withParameters(Parameters next) {
     return new ClusterSpec(
-        memberCount, committeeCount, network, next, storeOptions, syncOptions, machines);
+        memberCount,
+        committeeCount,
+        network,
+        next,
+        storeOptions,
+        syncOptions,
+        machines,
+        protocolVersion);
   }
 
   public ClusterSpec withStoreOptions(StoreOptions options) {
     return new ClusterSpec(
-        memberCount, committeeCount, network, parameters, options, syncOptions, machines);
+        memberCount,
+        committeeCount,
+        network,
+        parameters,
+        options,
+        syncOptions,
+        machines,
+        protocolVersion);
   }
 
   public ClusterSpec withSyncOptions(SyncOptions options) {
     return new ClusterSpec(
-        memberCount, committeeCount, network, parameters, storeOptions, options, machines);
+        memberCount,
+        committeeCount,
+        network,
+        parameters,
+        storeOptions,
+        options,
+        machines,
+        protocolVersion);
+  }
+
+  public ClusterSpec withProtocolVersion(int version) {
+    return new ClusterSpec(
+        memberCount,
+        committeeCount,
+        network,
+        parameters,
+        storeOptions,
+        syncOptions,
+        machines,
+        version);
   }
 
   /** Adds the machines of {@code count} members that governance may add. */
@@ -101,7 +142,10 @@ public record ClusterSpec(
   }
 
   public boolean hasObservers() {
-    return machines.size() > memberCount && NodeIds.isObserver(machines.get(memberCount).member());
+    return machines.size() > memberCount
+        && machines.stream()
+            .skip(memberCount)
+            .anyMatch(machine -> NodeIds.isObserver(machine.member()));
   }
 
   /** Returns whether the cluster has machines for later members, and so runs governance. */
@@ -123,7 +167,8 @@ public record ClusterSpec(
         parameters,
         storeOptions,
         syncOptions,
-        List.copyOf(next));
+        List.copyOf(next),
+        protocolVersion);
   }
 
   private static Parameters deriveParameters(

@@ -132,7 +132,7 @@ public final class Machine {
                 member,
                 logTimeMs,
                 action,
-                SimulatedKeys.createClientSigner(member)));
+                SimulatedKeys.findClientSigner(member, replica.getEpoch().getConfiguration())));
   }
 
   public boolean isHonest() {

@@ -29,12 +29,6 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * generation, which is the number of the configuration that introduces it.
  */
 public final class SimulatedKeys {
-  /**
-   * The cluster id covers the version, and so decides what each seed runs. Version 5 changes no
-   * rule of agreement or of the ledger.
-   */
-  private static final int SIMULATED_PROTOCOL_VERSION = 4;
-
   public static final Crypto CRYPTO = new Crypto(new FakeBlsScheme(), new FakeEd25519Scheme());
   static final int ACCOUNT_COUNT = 4;
   static final long OPENING_BALANCE = 1000;
@@ -105,7 +99,7 @@ public final class SimulatedKeys {
   }
 
   /** Returns the member's oldest client key that {@code configuration} lists. */
-  private static Signer findClientSigner(int member, Configuration configuration) {
+  static Signer findClientSigner(int member, Configuration configuration) {
     return LongStream.rangeClosed(0, configuration.number())
         .mapToObj(generation -> createClientSigner(member, generation))
         .filter(signer -> configuration.findClientKeyIndex(member, signer.getPublicKey()) >= 0)
@@ -113,8 +107,15 @@ public final class SimulatedKeys {
         .orElseThrow();
   }
 
-  /** Returns the member's vote key in {@code configuration}. */
+  /** Returns the vote key of the member's voting site in {@code configuration}. */
   public static Signer findVoteSigner(int member, Configuration configuration) {
+    return new AllGenerations(configuration.getNodeId(member), CRYPTO.bls())
+        .selectKeys(configuration)
+        .voteSigner();
+  }
+
+  /** Returns the key with which the member approves proposals: its primary site's vote key. */
+  public static Signer findApprovalSigner(int member, Configuration configuration) {
     return new AllGenerations(member, CRYPTO.bls()).selectKeys(configuration).voteSigner();
   }
 
@@ -127,7 +128,7 @@ public final class SimulatedKeys {
         IntStream.range(0, spec.memberCount())
             .mapToObj(member -> createMember(spec, member, 0))
             .toList(),
-        SIMULATED_PROTOCOL_VERSION);
+        spec.protocolVersion());
   }
 
   /** Describes a member with the replica keys of {@code generation}, and its first client key. */

@@ -17,10 +17,7 @@ public final class ConfigurationIsEnforced implements Invariant {
   private final Cluster cluster;
   private final List<GovernanceRecord> signedRecords;
 
-  /**
-   * Follows {@code signedRecords}, a growing list that is indexed by the configuration that each
-   * record changes.
-   */
+  /** Follows {@code signedRecords}, a growing list of the records that a quorum has signed. */
   public ConfigurationIsEnforced(Cluster cluster, List<GovernanceRecord> signedRecords) {
     this.cluster = cluster;
     this.signedRecords = signedRecords;
@@ -32,7 +29,9 @@ public final class ConfigurationIsEnforced implements Invariant {
     Epoch epoch = cluster.getEpoch(checkpoint.epoch());
     long number = epoch.getConfiguration().number();
     GovernanceRecord record = checkpoint.getGovernanceRecord();
-    if (record != null && signedRecords.indexOf(record) != number) {
+    if (record != null
+        && (!signedRecords.contains(record)
+            || record.proposal().configurationNumber() != number + 1)) {
       throw createViolation(
           "%s commits a record that no quorum has signed for configuration %d", machine, number);
     }

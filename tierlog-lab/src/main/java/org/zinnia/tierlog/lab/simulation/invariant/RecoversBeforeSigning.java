@@ -210,7 +210,8 @@ public final class RecoversBeforeSigning implements Invariant {
         && getView(statement).getRoundInTerm() > 0
         && isDiskTrusted(machine, new EngineId(engine.epoch(), EngineId.TOP_LAYER))
         && committee.getMembers().stream()
-                .map(cluster.getMachines()::get)
+                .map(cluster.getEpoch(engine.epoch()).getConfiguration()::getNodeId)
+                .map(cluster::getSite)
                 .filter(member -> member.isHonest() && !member.hasLostDisk())
                 .count()
             < committee.getQuorum();
