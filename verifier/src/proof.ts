@@ -21,12 +21,13 @@ export const readPath = (decoder: Decoder) => ({
   siblings: decoder.readList(decoder.readHash),
 });
 
-/** The top bit selects the layout of protocol version 4, whose second word is the term. */
+/** The top bit selects the layout of protocol version 4, whose second word is the term. The next bit adds the id of a jar. */
 function readBundlePrefix(decoder: Decoder) {
   const firstWord = decoder.readInt32();
   const secondWord = decoder.readInt32();
+  if (firstWord >>> 30 === 3) decoder.readInt64();
   return firstWord < 0
-    ? { member: (firstWord >>> 16) & 0x7fff, stream: firstWord & 0xffff }
+    ? { member: (firstWord >>> 16) & 0x3fff, stream: firstWord & 0xffff }
     : { member: firstWord, stream: secondWord };
 }
 

@@ -319,9 +319,10 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [reservation_id, member, legs, log_size]
+                required: [reservation_id, term, member, legs, log_size]
                 properties:
                   reservation_id: { $ref: "#/components/schemas/Index" }
+                  term: { $ref: "#/components/schemas/ReservationTerm" }
                   member: { type: integer }
                   legs: { $ref: "#/components/schemas/Legs" }
                   expires_at: { $ref: "#/components/schemas/Expiry" }
@@ -898,6 +899,7 @@ components:
           required: [reservation_id, legs]
           properties:
             reservation_id: { $ref: "#/components/schemas/Index" }
+            term: { $ref: "#/components/schemas/ReservationTerm" }
             legs: { $ref: "#/components/schemas/Legs" }
         void_reservation:
           type: object
@@ -905,6 +907,7 @@ components:
           required: [reservation_id]
           properties:
             reservation_id: { $ref: "#/components/schemas/Index" }
+            term: { $ref: "#/components/schemas/ReservationTerm" }
         application:
           type: object
           additionalProperties: false
@@ -933,10 +936,18 @@ components:
         outcome: { $ref: "#/components/schemas/PaymentState/properties/outcome" }
         id: { $ref: "#/components/schemas/InstructionId" }
         index: { $ref: "#/components/schemas/Index" }
+        term: { $ref: "#/components/schemas/ReservationTerm" }
+    ReservationTerm:
+      type: integer
+      format: int64
+      description: |
+        The term in which a reservation got its index, which is 0 before the first recovery plan.
+        A plan reuses indexes, so a post or a void names both. There, the default is 0.
     PaymentState:
       type: object
       required: [idempotency_key, id, index, outcome]
       properties:
+        term: { $ref: "#/components/schemas/ReservationTerm" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
         id: { $ref: "#/components/schemas/InstructionId" }
         index: { $ref: "#/components/schemas/Index" }

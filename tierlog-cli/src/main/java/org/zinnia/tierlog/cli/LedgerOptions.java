@@ -51,17 +51,17 @@ final class LedgerOptions {
 
   @Option(
       names = "--reserve",
-      description = "Only hold the member's own legs, until --expires-at. The index is the id.")
+      description = "Only hold the member's own legs, until --expires-at. It prints the id.")
   boolean reserves;
 
   @Option(
       names = "--post",
-      paramLabel = "ID",
+      paramLabel = "ID[@TERM]",
       description = "Settle a reservation, whose legs must equal those of --leg.")
-  @Nullable Long postedId;
+  @Nullable String postedId;
 
-  @Option(names = "--void", paramLabel = "ID", description = "Release a reservation.")
-  @Nullable Long voidedId;
+  @Option(names = "--void", paramLabel = "ID[@TERM]", description = "Release a reservation.")
+  @Nullable String voidedId;
 
   boolean isEmpty() {
     return listGivenOptions(null, Transfer.NO_EXPIRY).isEmpty();
@@ -84,9 +84,14 @@ final class LedgerOptions {
       case "--leg", "--leg --expires-at" ->
           new LedgerInstruction.LinkedTransfers(expiresAtMs, parsedLegs);
       case "--reserve --leg --expires-at" -> new LedgerInstruction.Reserve(expiresAtMs, parsedLegs);
-      case "--post --leg" ->
-          new LedgerInstruction.PostReservation(Objects.requireNonNull(postedId), parsedLegs);
-      case "--void" -> new LedgerInstruction.VoidReservation(Objects.requireNonNull(voidedId));
+      case "--post --leg" -> {
+        ReservationId posted = ReservationId.parse(Objects.requireNonNull(postedId));
+        yield new LedgerInstruction.PostReservation(posted.index(), parsedLegs, posted.term());
+      }
+      case "--void" -> {
+        ReservationId voided = ReservationId.parse(Objects.requireNonNull(voidedId));
+        yield new LedgerInstruction.VoidReservation(voided.index(), voided.term());
+      }
       default ->
           throw new IllegalArgumentException(
               "the options are "

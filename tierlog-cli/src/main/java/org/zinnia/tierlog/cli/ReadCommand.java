@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.OutcomeCode;
@@ -85,9 +86,11 @@ final class ReadCommand implements Callable<Integer> {
     }
   }
 
-  record ReservationFields(int member, String expiresAt, List<InstructionFields.LegFields> legs) {
+  record ReservationFields(
+      long term, int member, String expiresAt, List<InstructionFields.LegFields> legs) {
     ReservationFields(Reservation reservation) {
       this(
+          reservation.getTermOrFirst(),
           reservation.member(),
           Instant.ofEpochMilli(reservation.expiresAtMs()).toString(),
           InstructionFields.LegFields.convertLegs(reservation.legs()));
@@ -98,9 +101,9 @@ final class ReadCommand implements Callable<Integer> {
     String formatText() {
       return reservation == null
           ? "reservation " + id + " is not pending at log size " + logSize
-          : "reservation %d of member %d expires at %s: %s"
+          : "reservation %s of member %d expires at %s: %s"
               .formatted(
-                  id,
+                  new ReservationId(id, reservation.term),
                   reservation.member,
                   reservation.expiresAt,
                   InstructionFields.LegFields.formatLegs(reservation.legs));
@@ -156,7 +159,7 @@ final class ReadCommand implements Callable<Integer> {
   @Nullable String account;
 
   @Option(names = "--reservation", paramLabel = "ID", description = "Read a pending reservation.")
-  @Nullable Long reservationId;
+  @Nullable String reservationId;
 
   @Option(
       names = "--replica",
@@ -247,8 +250,13 @@ final class ReadCommand implements Callable<Integer> {
     output.printResult(report, report::formatText);
   }
 
-  private int printReservation(TierlogClient client, long index) {
-    Proven<Optional<Reservation>> proven = client.findReservation(index).join();
+  private int printReservation(TierlogClient client, String text) {
+    ReservationId id = ReservationId.parse(text);
+    long index = id.index();
+    Predicate<Reservation> hasTerm =
+        found -> !text.contains("@") || found.term() == null || found.term() == id.term();
+    Proven<Optional<Reservation>> proven =
+        client.findReservation(index).join().mapValue(found -> found.filter(hasTerm));
     ReservationReport report =
         new ReservationReport(
             index, proven.value().map(ReservationFields::new).orElse(null), proven.logSize());

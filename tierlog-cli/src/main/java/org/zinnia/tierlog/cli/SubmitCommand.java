@@ -30,6 +30,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,14 +51,24 @@ final class SubmitCommand implements Callable<Integer> {
 
   /**
    * What became of one instruction. {@code status} is saved, conflict, token_reused, pruned,
-   * revoked or timeout.
+   * revoked or timeout. {@code reservation} is the value of {@code --post} and {@code --void}.
    */
   record Result(
       String id,
       String status,
       @Nullable Long index,
       @Nullable String outcome,
-      @Nullable String receipt) {}
+      @Nullable String receipt,
+      @Nullable String reservation) {
+    Result(
+        String id,
+        String status,
+        @Nullable Long index,
+        @Nullable String outcome,
+        @Nullable String receipt) {
+      this(id, status, index, outcome, receipt, null);
+    }
+  }
 
   /** {@code retryToken} is the value of {@code --retry} that repeats the run. */
   record Report(String retryToken, List<Result> instructions) {}
@@ -329,13 +340,18 @@ final class SubmitCommand implements Callable<Integer> {
     }
     String file = writeReceipt(writer, receipt, "");
     Receipt executed = waitsForOutcome ? awaitOutcome(client, receipt) : null;
+    String reservation =
+        LedgerInstruction.tryParse(receipt.getInstruction()) instanceof LedgerInstruction.Reserve
+            ? new ReservationId(receipt.getIndex(), receipt.getTerm()).toString()
+            : null;
     if (executed == null) {
-      return new Result(id, "saved", receipt.getIndex(), null, file);
+      return new Result(id, "saved", receipt.getIndex(), null, file, reservation);
     }
     OutcomeCode code = executed.getOutcomeCode().orElseThrow();
     hasRejection |= code.isRejection();
     String outcome = code.name();
-    return new Result(id, "saved", receipt.getIndex(), outcome, writeReceipt(writer, executed, ""));
+    return new Result(
+        id, "saved", receipt.getIndex(), outcome, writeReceipt(writer, executed, ""), reservation);
   }
 
   /** Returns null on a failure, which must not hide that the instruction is saved. */
@@ -378,6 +394,9 @@ final class SubmitCommand implements Callable<Integer> {
         + result.status()
         + (result.index() == null ? "" : " at index " + result.index())
         + (result.outcome() == null ? "" : ", " + result.outcome())
+        + (result.reservation() == null || !result.reservation().contains("@")
+            ? ""
+            : ", reservation " + result.reservation())
         + (result.receipt() == null ? "" : ", receipt " + result.receipt());
   }
 }

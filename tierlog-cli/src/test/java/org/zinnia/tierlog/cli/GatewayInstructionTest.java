@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.PreparedSubmission;
@@ -271,10 +270,8 @@ class GatewayInstructionTest {
         .orElseThrow();
   }
 
+  /** Bug 1010. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1010: only a gateway's bundles are bound to an application",
-      withExceptions = AssertionError.class)
   void aJarDoesNotExecuteAnSdkPaymentThatItsUpgradeHasOvertaken() throws Exception {
     try (ClientContext context =
         new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {

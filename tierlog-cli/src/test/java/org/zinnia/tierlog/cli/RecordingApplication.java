@@ -26,13 +26,19 @@ public final class RecordingApplication implements Application, ApplicationFacto
   private static final EventType COPY = new EventType(100, "copy");
 
   static Path writeJar(Path directory) throws IOException {
-    Path file = directory.resolve("recording.jar");
+    return writeJar(directory, "first");
+  }
+
+  /** Each {@code version} gives the jar another hash. */
+  static Path writeJar(Path directory, String version) throws IOException {
+    Path file = directory.resolve("recording-" + version + ".jar");
     String className = RecordingApplication.class.getName();
     try (ZipOutputStream jar = new ZipOutputStream(Files.newOutputStream(file));
         InputStream classFile =
             RecordingApplication.class.getResourceAsStream("RecordingApplication.class")) {
       jar.putNextEntry(new ZipEntry(className.replace('.', '/') + ".class"));
       classFile.transferTo(jar);
+      jar.setComment(version);
       jar.putNextEntry(new ZipEntry("META-INF/services/" + ApplicationFactory.class.getName()));
       jar.write(className.getBytes(StandardCharsets.UTF_8));
     }

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 
 /**
  * Assigns identifiers, collects instructions into bundles and bounds the memory that they hold.
@@ -97,6 +98,10 @@ final class Batcher {
 
   private int assignedBytes;
   private long bufferedBytes;
+
+  /** Of the application that ran when the client connected, which its new instructions are for. */
+  private long applicationId;
+
   private long nextSealMs = ClusterAccess.getNowMs();
 
   /** The part of {@link #bufferedBytes} that is sealed and waits for credit. */
@@ -123,7 +128,12 @@ final class Batcher {
 
   /** The client calls it once, when it has proven the latest configuration. */
   synchronized void addStreams(List<Integer> streamNumbers) {
+    applicationId = cluster.getConfiguration().application().computeId();
     streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
+  }
+
+  synchronized long getApplicationId() {
+    return BundleHeader.selectApplicationId(applicationId, cluster.getConfiguration());
   }
 
   synchronized List<Integer> listStreams() {
@@ -333,7 +343,8 @@ final class Batcher {
   private RetryToken createNextToken(StreamState stream) {
     return new RetryToken(
         new InstructionId(cluster.getCredentials().member(), stream.number, stream.nextSequence),
-        writerId);
+        writerId,
+        getApplicationId());
   }
 
   private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {

@@ -46,7 +46,7 @@ final class OrderedRun {
             run.firstIndex() + sequence - run.getFirstSequence(),
             new InstructionId(bundle.getStream(), sequence),
             bundle.getInstruction(position));
-    return new Receipt(entry, run.bundle().writerId(), evidence, () -> createProof(position));
+    return new Receipt(entry, run.bundle(), evidence, () -> createProof(position));
   }
 
   private synchronized InstructionProof createProof(int position) {

@@ -46,6 +46,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   private final ClusterAccess cluster;
   private final List<CompletableFuture<Receipt>> receipts;
   private final Owner owner;
+  private final long applicationId;
   private BundleHeader header;
   private Bundle bundle;
 
@@ -70,13 +71,15 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       List<CompletableFuture<Receipt>> receipts,
       Owner owner) {
     InstructionId firstId = firstToken.id();
+    this.applicationId = firstToken.applicationId();
     this.header =
         Bundle.createHeader(
-            new StreamId(firstId.member(), firstId.stream()),
-            getHeaderTerm(cluster, term),
-            firstId.sequence(),
-            firstToken.writerId(),
-            instructions);
+                new StreamId(firstId.member(), firstId.stream()),
+                getHeaderTerm(cluster, term),
+                firstId.sequence(),
+                firstToken.writerId(),
+                instructions)
+            .withApplication(applicationId, cluster.getConfiguration());
     this.bundle = cluster.getCredentials().signBundle(header, instructions);
     this.receipts = receipts;
     this.cluster = cluster;
@@ -125,7 +128,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
    */
   boolean isRevoked() {
     return header.isRevokedIn(cluster.getLatestTerm())
-        || header.term() != getHeaderTerm(cluster, term);
+        || header.term() != getHeaderTerm(cluster, term)
+        || header.applicationId()
+            != BundleHeader.selectApplicationId(applicationId, cluster.getConfiguration());
   }
 
   /** Returns whether a replica's result may be that of an earlier signature. */
@@ -141,12 +146,13 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     long latestTerm = cluster.getLatestTerm();
     BundleHeader nextHeader =
         new BundleHeader(
-            header.stream(),
-            getHeaderTerm(cluster, latestTerm),
-            header.firstSequence(),
-            header.writerId(),
-            header.instructionCount(),
-            header.root());
+                header.stream(),
+                getHeaderTerm(cluster, latestTerm),
+                header.firstSequence(),
+                header.writerId(),
+                header.instructionCount(),
+                header.root())
+            .withApplication(applicationId, cluster.getConfiguration());
     // A conflict is final within its term, so only a change of term can revive its loser.
     if (nextHeader.isRevokedIn(latestTerm) || (latestTerm != term && !owner.canSignInLaterTerm())) {
       unresolved.clear();

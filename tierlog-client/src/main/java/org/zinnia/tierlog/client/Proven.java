@@ -8,7 +8,7 @@ import java.util.function.Function;
  * @param logSize the value reflects exactly the instructions below this index
  */
 public record Proven<T>(T value, long logSize) {
-  <R> Proven<R> mapValue(Function<T, R> mapper) {
+  public <R> Proven<R> mapValue(Function<T, R> mapper) {
     return new Proven<>(mapper.apply(value), logSize);
   }
 }

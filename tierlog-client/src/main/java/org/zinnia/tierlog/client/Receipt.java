@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -27,7 +28,7 @@ public final class Receipt {
   }
 
   private final LogEntry entry;
-  private final long writerId;
+  private final BundleHeader bundle;
   private final Evidence evidence;
 
   /** Most receipts are never exported, so the instruction's own Merkle path is built on demand. */
@@ -35,19 +36,20 @@ public final class Receipt {
 
   private final @Nullable ExecutionProof executionProof;
 
-  Receipt(LogEntry entry, long writerId, Evidence evidence, Supplier<InstructionProof> proof) {
-    this(entry, writerId, evidence, proof, null);
+  Receipt(
+      LogEntry entry, BundleHeader bundle, Evidence evidence, Supplier<InstructionProof> proof) {
+    this(entry, bundle, evidence, proof, null);
   }
 
   private Receipt(
       LogEntry entry,
-      long writerId,
+      BundleHeader bundle,
       Evidence evidence,
       Supplier<InstructionProof> proof,
       @Nullable ExecutionProof executionProof) {
     this.executionProof = executionProof;
     this.entry = entry;
-    this.writerId = writerId;
+    this.bundle = bundle;
     this.evidence = evidence;
     this.proof = proof;
   }
@@ -58,7 +60,7 @@ public final class Receipt {
     InstructionId id = new InstructionId(proof.getStream(), proof.getSequence());
     return new Receipt(
         new LogEntry(proof.getIndex(), id, proof.instruction()),
-        proof.runProof().run().bundle().writerId(),
+        proof.runProof().run().bundle(),
         evidence,
         () -> proof);
   }
@@ -82,7 +84,7 @@ public final class Receipt {
         epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
     return new Receipt(
         entry,
-        writerId,
+        bundle,
         new Evidence(evidence.clusterId(), boundaries, evidence.saved()),
         proof,
         execution);
@@ -125,7 +127,15 @@ public final class Receipt {
 
   /** Returns the token of the submission that the log ordered. */
   public RetryToken getRetryToken() {
-    return new RetryToken(entry.id(), writerId);
+    return new RetryToken(entry.id(), bundle.writerId(), bundle.applicationId());
+  }
+
+  /**
+   * Returns the term in which the instruction got its index. A recovery plan reuses indexes, so a
+   * post or a void names both. It is 0 before protocol version 4.
+   */
+  public long getTerm() {
+    return Math.max(0, bundle.term());
   }
 
   public long getIndex() {

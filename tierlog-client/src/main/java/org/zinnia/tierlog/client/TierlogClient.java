@@ -41,6 +41,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
@@ -166,6 +167,14 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Returns the {@link RetryToken#applicationId} of new instructions. It names the application that
+   * ran when the client connected, and any other rejects them.
+   */
+  public long getApplicationId() {
+    return batcher.getApplicationId();
+  }
+
+  /**
    * Signs exactly one bundle, for a caller that assigns identifiers itself, on streams that {@link
    * #submit} does not use. The caller must leave no gap, keep within the size of a bundle and bound
    * what is in flight. Each future completes as that of {@link #submit} does. A recovery plan fails
@@ -173,7 +182,8 @@ public final class TierlogClient implements AutoCloseable {
    *
    * <p>On a gateway's payment streams, the token's writer id must be the current writer generation.
    * One that has not started fails with {@link IllegalArgumentException}, and nothing is signed.
-   * One that has ended is resent until {@link #cancelBundles}.
+   * One that has ended is resent until {@link #cancelBundles}. A gateway's records name their own
+   * application, so its bundle is signed for the one that runs now.
    */
   public List<CompletableFuture<Receipt>> submitBundle(
       RetryToken firstToken, List<Bytes> instructions) {
@@ -190,6 +200,13 @@ public final class TierlogClient implements AutoCloseable {
     Checks.checkRange("term", term, 0, cluster.getLatestTerm());
     int member = cluster.getCredentials().member();
     Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
+    RetryToken token =
+        StreamId.isGatewayStream(firstToken.id().stream())
+            ? new RetryToken(
+                firstToken.id(),
+                firstToken.writerId(),
+                cluster.getConfiguration().application().computeId())
+            : firstToken;
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
     List<CompletableFuture<Receipt>> receipts =
         Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
@@ -202,7 +219,7 @@ public final class TierlogClient implements AutoCloseable {
                           submitters.sendCallersBundle(
                               new PendingBundle(
                                   cluster,
-                                  firstToken,
+                                  token,
                                   term,
                                   copies,
                                   receipts,

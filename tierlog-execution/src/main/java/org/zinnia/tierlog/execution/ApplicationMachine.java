@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.execution;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +18,11 @@ import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Membership;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
@@ -169,9 +173,33 @@ public final class ApplicationMachine implements StateMachine {
     return callInBlock(current -> current.executeRun(firstIndex, member, instructions));
   }
 
-  /** A signed record may be ordered after an upgrade, so only execution can make this check. */
+  /** A signed bundle may be ordered after an upgrade, so only execution can make this check. */
   @Override
-  public byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
+  public byte[] executeRun(long firstIndex, BundleHeader bundle, List<Bytes> instructions) {
+    if (!acceptsApplication(bundle.applicationId())) {
+      byte[] codes = new byte[instructions.size()];
+      Arrays.fill(codes, (byte) OutcomeCode.WRONG_APPLICATION.code());
+      return codes;
+    }
+    callRuntime(Function.identity()).setTerm(bundle.term());
+    StreamId stream = bundle.stream();
+    return StreamId.isGatewayStream(stream.stream())
+        ? executeGatewayRecords(firstIndex, stream.member(), instructions)
+        : executeInstructions(firstIndex, stream.member(), instructions);
+  }
+
+  /** A retroactive jar also executes the saved instructions of the jar that it corrects. */
+  private boolean acceptsApplication(long applicationId) {
+    ApplicationSpec recorded = configuration.application();
+    ApplicationSpec running = Objects.requireNonNullElse(override, recorded);
+    return configuration.version() < ProtocolVersion.BUNDLE_APPLICATIONS
+        || applicationId == running.computeId()
+        || (applicationId == recorded.computeId()
+            && recorded.jarSha256() != null
+            && running.jarSha256() != null);
+  }
+
+  private byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
     Hash jarSha256 = Objects.requireNonNullElse(override, configuration.application()).jarSha256();
     byte[] codes = new byte[records.size()];
     List<Bytes> payloads = new ArrayList<>(codes.length);

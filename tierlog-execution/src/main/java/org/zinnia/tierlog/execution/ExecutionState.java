@@ -185,11 +185,7 @@ public final class ExecutionState {
     streams.recordRun(run);
     logSize = run.getEndIndex();
     List<Bytes> instructions = bundle.viewInstructions(run.skippedCount());
-    StreamId stream = bundle.getStream();
-    byte[] runCodes =
-        StreamId.isGatewayStream(stream.stream())
-            ? machine.executeGatewayRecords(run.firstIndex(), stream.member(), instructions)
-            : machine.executeInstructions(run.firstIndex(), stream.member(), instructions);
+    byte[] runCodes = machine.executeRun(run.firstIndex(), run.bundle(), instructions);
     System.arraycopy(
         runCodes, 0, codes, (int) (run.firstIndex() - blockFirstIndex), instructions.size());
   }

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
@@ -39,9 +40,9 @@ public interface StateMachine {
    */
   byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions);
 
-  /** Like {@link #executeInstructions}, for the records of a gateway's stream. */
-  default byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
-    return executeInstructions(firstIndex, member, records);
+  /** Like {@link #executeInstructions}, with the rules that depend on what {@code bundle} signs. */
+  default byte[] executeRun(long firstIndex, BundleHeader bundle, List<Bytes> instructions) {
+    return executeInstructions(firstIndex, bundle.stream().member(), instructions);
   }
 
   /** Follows the instructions of every block, including an empty one. */

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountRowsProof;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
@@ -130,10 +131,10 @@ public final class SettlementLedger implements StateMachine {
   }
 
   @Override
-  public byte[] executeGatewayRecords(long firstIndex, int member, List<Bytes> records) {
+  public byte[] executeRun(long firstIndex, BundleHeader bundle, List<Bytes> instructions) {
     return machine == null
-        ? getLegacy().executeInstructions(member, records)
-        : machine.executeGatewayRecords(firstIndex, member, records);
+        ? getLegacy().executeInstructions(bundle.stream().member(), instructions)
+        : machine.executeRun(firstIndex, bundle, instructions);
   }
 
   @Override

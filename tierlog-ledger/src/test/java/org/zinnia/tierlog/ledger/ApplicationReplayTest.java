@@ -14,6 +14,8 @@ import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.application.Application;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
@@ -28,9 +30,12 @@ import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.runtime.jar.ApplicationJar;
 
@@ -115,6 +120,43 @@ class ApplicationReplayTest {
 
     assertThat(computeSummary(executeBlocks(replay, 5, 8)))
         .isEqualTo(computeSummary(executeBlocks(restored, 5, 8)));
+  }
+
+  /**
+   * Bug 1010. The hash {@code ab..} stands for the faulty jar, and {@code cd..} for a third one.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "5, ledger, jar, ledger, 254",
+    "5, ab, jar, ab, 100",
+    "5, ab, jar, jar, 100",
+    "5, ab, jar, cd, 254",
+    "5, ab, jar, ledger, 254",
+    "5, ab, ledger, ab, 254",
+    "5, ab, ledger, ledger, 1",
+    "4, ledger, jar, ledger, 100"
+  })
+  void aRetroactiveUpgradeExecutesOnlyItsOwnInstructionsAndThoseOfTheJarThatItCorrects(
+      int version, String recorded, String retroactive, String signed, int expectedCode) {
+    Genesis founding =
+        new Genesis("test", Hash.ZERO, 1, genesis.parameters(), genesis.members(), version)
+            .withApplication(createSpec(recorded));
+    SettlementLedger machine = new SettlementLedger(founding, jars);
+    machine.overrideApplication(createSpec(retroactive));
+    machine.beginBlock(1, 0, 1);
+    BundleHeader header =
+        new BundleHeader(new StreamId(0, 0), 0, 0, 0, 1, Hash.ZERO, createSpec(signed).computeId());
+
+    assertThat(machine.executeRun(0, header, List.of(Bytes.EMPTY))).containsExactly(expectedCode);
+  }
+
+  private ApplicationSpec createSpec(String name) {
+    return name.equals("ledger")
+        ? ApplicationSpec.DEFAULT
+        : new ApplicationSpec(
+            Map.of("increment", "1"),
+            name.equals("jar") ? jarSha256 : Hash.parseHex(name.repeat(32)),
+            false);
   }
 
   private RetroactiveUpgrade createUpgrade(long firstHeight, long lastHeight, int increment) {

@@ -7,12 +7,15 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
@@ -26,7 +29,10 @@ class LedgerEventsTest {
 
   private List<FeedBatch> executeBlock(long timestampMs, long firstIndex, Bytes... records) {
     ledger.beginBlock(timestampMs, firstIndex, firstIndex + records.length);
-    ledger.executeGatewayRecords(firstIndex, 0, List.of(records));
+    ledger.executeRun(
+        firstIndex,
+        new BundleHeader(new StreamId(0, StreamId.FIRST_GATEWAY_STREAM), 0, 0, 0, 1, Hash.ZERO),
+        List.of(records));
     ledger.endBlock();
     return ledger.takeEvents().stream().map(FeedLeaf::batch).toList();
   }

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
@@ -36,6 +37,11 @@ public record ScaledStateMachine(StateMachine delegate, long changedBytes) imple
   @Override
   public byte[] executeInstructions(long firstIndex, int member, List<Bytes> instructions) {
     return delegate.executeInstructions(firstIndex, member, instructions);
+  }
+
+  @Override
+  public byte[] executeRun(long firstIndex, BundleHeader bundle, List<Bytes> instructions) {
+    return delegate.executeRun(firstIndex, bundle, instructions);
   }
 
   @Override

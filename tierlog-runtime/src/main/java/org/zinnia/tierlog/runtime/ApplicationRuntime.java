@@ -56,7 +56,8 @@ public final class ApplicationRuntime {
   private Instance instance;
   private long timestampMs;
   private long logSize;
-  private boolean rollsBackCheckedExceptions = true;
+  private int protocolVersion = ProtocolVersion.LATEST;
+  private long term;
 
   /** Stays true after a call that has thrown. */
   private boolean hasUnfinishedCall;
@@ -80,7 +81,12 @@ public final class ApplicationRuntime {
 
   /** Selects the rules of a protocol version other than the latest. */
   public void setProtocolVersion(int version) {
-    rollsBackCheckedExceptions = version >= ProtocolVersion.CHECKED_EXCEPTIONS;
+    protocolVersion = version;
+  }
+
+  /** Sets the {@link BuiltInContext#getTerm term} of the following instructions. */
+  public void setTerm(long term) {
+    this.term = term;
   }
 
   private Instance createInstance(ApplicationConfiguration configuration) {
@@ -154,6 +160,7 @@ public final class ApplicationRuntime {
   /** Executes each instruction as one transaction, in order, and returns their outcome codes. */
   public byte[] executeInstructions(List<Instruction> instructions) {
     beginCall();
+    instance.context.setVersionAndTerm(protocolVersion, term);
     byte[] codes = new byte[instructions.size()];
     for (int start = 0; start < codes.length; start += PREFETCH_INSTRUCTION_COUNT) {
       int end = Math.min(codes.length, start + PREFETCH_INSTRUCTION_COUNT);
@@ -266,7 +273,8 @@ public final class ApplicationRuntime {
     if (exception instanceof Error error) {
       throw error;
     }
-    if (!rollsBackCheckedExceptions && !(exception instanceof RuntimeException)) {
+    if (protocolVersion < ProtocolVersion.CHECKED_EXCEPTIONS
+        && !(exception instanceof RuntimeException)) {
       throw new UndeclaredThrowableException(exception);
     }
   }

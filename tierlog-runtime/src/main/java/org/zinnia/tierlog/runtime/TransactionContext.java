@@ -3,7 +3,6 @@ package org.zinnia.tierlog.runtime;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Query;
@@ -13,7 +12,7 @@ import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
 /** What an application sees during a call. It records the call's effects for a rollback. */
-final class TransactionContext implements BlockContext, State {
+final class TransactionContext implements BuiltInContext, State {
   private final MerkleState state;
   private final DeclarationIndex declarations;
   private final FeedWriter feeds;
@@ -22,6 +21,8 @@ final class TransactionContext implements BlockContext, State {
   private long timestampMs;
   private long index;
   private boolean canRollBack;
+  private int protocolVersion;
+  private long term;
 
   TransactionContext(
       MerkleState state, DeclarationIndex declarations, FeedWriter feeds, AbortSignal abortSignal) {
@@ -41,6 +42,21 @@ final class TransactionContext implements BlockContext, State {
     this.timestampMs = timestampMs;
     this.index = index;
     this.canRollBack = canRollBack;
+  }
+
+  void setVersionAndTerm(int protocolVersion, long term) {
+    this.protocolVersion = protocolVersion;
+    this.term = term;
+  }
+
+  @Override
+  public int getProtocolVersion() {
+    return protocolVersion;
+  }
+
+  @Override
+  public long getTerm() {
+    return term;
   }
 
   void commitTransaction() {

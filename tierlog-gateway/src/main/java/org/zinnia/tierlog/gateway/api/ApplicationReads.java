@@ -50,6 +50,7 @@ public final class ApplicationReads {
   /** A reservation that is pending after the instructions below {@code logSize}. */
   public record PendingReservation(
       long reservationId,
+      long term,
       int member,
       List<LegFields> legs,
       @Nullable Instant expiresAt,
@@ -182,6 +183,7 @@ public final class ApplicationReads {
                             .formatted(reservationId, proven.logSize())));
     return new PendingReservation(
         reservationId,
+        reservation.getTermOrFirst(),
         reservation.member(),
         reservation.legs().stream().map(LegFields::fromLeg).toList(),
         FeedPayment.convertExpiry(reservation.expiresAtMs()),

@@ -40,6 +40,8 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /**
  * The operations of a gateway that has recovered its keys. A large answer goes to a sink, and
@@ -197,21 +199,48 @@ public final class GatewayService {
               records,
               deadlineNs,
               () -> termGuard.runInOneTerm(() -> router.submitPayments(records, deadlineNs)));
-      if (!waitsForOutcomes) {
-        return results.stream().map(result -> new SubmitAnswer(result, null)).toList();
-      }
       Map<Long, OutcomeCode> outcomes = new HashMap<>();
-      List<Long> indexes =
-          results.stream().filter(SubmitResult::isInLog).map(SubmitResult::index).toList();
-      ApiException.runAfterSubmission(
-          () -> outcomes.putAll(readRetainedOutcomes(indexes, deadlineNs)));
+      if (waitsForOutcomes) {
+        List<Long> indexes =
+            results.stream().filter(SubmitResult::isInLog).map(SubmitResult::index).toList();
+        ApiException.runAfterSubmission(
+            () -> outcomes.putAll(readRetainedOutcomes(indexes, deadlineNs)));
+      }
+      List<SubmitAnswer> answers = new ArrayList<>(results.size());
+      for (SubmitResult result : results) {
+        boolean isReservation =
+            records.get(answers.size()) instanceof KeyedInstruction keyed
+                && keyed.instruction() instanceof LedgerInstruction.Reserve;
+        answers.add(
+            result.isInLog()
+                ? new SubmitAnswer(
+                    result,
+                    outcomes.get(result.index()),
+                    isReservation ? fetchTerm(result.index(), deadlineNs) : null)
+                : new SubmitAnswer(result, null, null));
+      }
       termCheck.run();
-      return results.stream()
-          .map(
-              result ->
-                  new SubmitAnswer(result, result.isInLog() ? outcomes.get(result.index()) : null))
-          .toList();
+      return answers;
     }
+  }
+
+  /** The writer may have ordered {@code index} in an epoch that this gateway has not seen yet. */
+  private long fetchTerm(long index, long deadlineNs) {
+    if (index >= client.getFloor()) {
+      ApiException.runAfterSubmission(() -> awaitResult(floorRefreshes.requestRead(), deadlineNs));
+    }
+    return identity.epochs().findTermOfIndex(index);
+  }
+
+  private PaymentState createState(String key, SavedPayment saved, OutcomeCode outcome) {
+    return new PaymentState(
+        key,
+        saved.id(),
+        saved.index(),
+        outcome,
+        outcome.equals(Outcome.RESERVED.toOutcomeCode())
+            ? identity.epochs().findTermOfIndex(saved.index())
+            : null);
   }
 
   /** Returns the outcomes by index, without those below the retention horizon. */
@@ -249,11 +278,8 @@ public final class GatewayService {
   private PaymentState readState(String key) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
-    return new PaymentState(
-        key,
-        saved.id(),
-        saved.index(),
-        reads.runRead(1, () -> client.getOutcomeCode(saved.index()), deadlineNs));
+    return createState(
+        key, saved, reads.runRead(1, () -> client.getOutcomeCode(saved.index()), deadlineNs));
   }
 
   public void getPayments(List<String> keys, Consumer<PaymentStates> sink) {
@@ -284,7 +310,7 @@ public final class GatewayService {
       SavedPayment saved = payments.get(key);
       OutcomeCode outcome = saved == null ? null : outcomes.get(saved.index());
       if (saved != null && outcome != null) {
-        states.add(new PaymentState(key, saved.id(), saved.index(), outcome));
+        states.add(createState(key, saved, outcome));
       } else if (saved != null || found.isOutcomeUnknown(key)) {
         outcomeUnknownKeys.add(key);
       } else {

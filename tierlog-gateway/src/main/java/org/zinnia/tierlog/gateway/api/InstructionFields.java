@@ -102,20 +102,25 @@ public record InstructionFields(
   }
 
   /** See {@link LedgerInstruction.PostReservation}. */
-  public record PostReservation(@Nullable Long reservationId, @Nullable List<LegFields> legs)
+  public record PostReservation(
+      @Nullable Long reservationId, @Nullable Long term, @Nullable List<LegFields> legs)
       implements Operation {
     @Override
     public Encodable toInstruction() {
       return new LedgerInstruction.PostReservation(
-          requireField("reservation_id", reservationId), parseLegs(legs));
+          requireField("reservation_id", reservationId),
+          parseLegs(legs),
+          Objects.requireNonNullElse(term, 0L));
     }
   }
 
   /** See {@link LedgerInstruction.VoidReservation}. */
-  public record VoidReservation(@Nullable Long reservationId) implements Operation {
+  public record VoidReservation(@Nullable Long reservationId, @Nullable Long term)
+      implements Operation {
     @Override
     public Encodable toInstruction() {
-      return new LedgerInstruction.VoidReservation(requireField("reservation_id", reservationId));
+      return new LedgerInstruction.VoidReservation(
+          requireField("reservation_id", reservationId), Objects.requireNonNullElse(term, 0L));
     }
   }
 

@@ -9,5 +9,7 @@ import org.zinnia.tierlog.gateway.payment.SubmitResult;
  *
  * @param outcome null unless the caller has waited for it, the log holds this instruction and its
  *     outcome is not pruned
+ * @param term that of the index, if this is a reservation in the log
  */
-public record SubmitAnswer(SubmitResult result, @Nullable OutcomeCode outcome) {}
+public record SubmitAnswer(
+    SubmitResult result, @Nullable OutcomeCode outcome, @Nullable Long term) {}

@@ -66,12 +66,13 @@ final class ApplicationMessages {
         var post = message.getPostReservation();
         yield new InstructionFields.PostReservation(
             post.hasReservationId() ? post.getReservationId() : null,
+            post.getTerm(),
             decodeLegs(post.getLegsList()));
       }
       case VOID_RESERVATION -> {
         var voided = message.getVoidReservation();
         yield new InstructionFields.VoidReservation(
-            voided.hasReservationId() ? voided.getReservationId() : null);
+            voided.hasReservationId() ? voided.getReservationId() : null, voided.getTerm());
       }
       case APPLICATION -> {
         var application = message.getApplication();
@@ -97,6 +98,7 @@ final class ApplicationMessages {
     GetReservationResponse.Builder response =
         GetReservationResponse.newBuilder()
             .setReservationId(reservation.reservationId())
+            .setTerm(reservation.term())
             .setMember(reservation.member())
             .setLogSize(reservation.logSize());
     for (LegFields leg : reservation.legs()) {

@@ -76,6 +76,9 @@ final class Messages {
       if (result.id() != null) {
         message.setId(result.id().toString()).setIndex(result.index());
       }
+      if (answer.term() != null) {
+        message.setTerm(answer.term());
+      }
       if (answer.outcome() != null) {
         message.setOutcome(encodeOutcome(answer.outcome())).setOutcomeName(answer.outcome().name());
       }
@@ -88,6 +91,7 @@ final class Messages {
         .setIdempotencyKey(state.idempotencyKey())
         .setId(state.id().toString())
         .setIndex(state.index())
+        .setTerm(Objects.requireNonNullElse(state.term(), 0L))
         .setOutcome(encodeOutcome(state.outcome()))
         .setOutcomeName(state.outcome().name())
         .build();

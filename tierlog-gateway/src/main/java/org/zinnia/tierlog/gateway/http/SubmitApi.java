@@ -54,6 +54,7 @@ record SubmitApi(
       SubmitResult.Status status,
       @Nullable InstructionId id,
       @Nullable Long index,
+      @Nullable Long term,
       @Nullable OutcomeCode outcome) {
     static ResultBody fromAnswer(SubmitAnswer answer) {
       SubmitResult result = answer.result();
@@ -62,6 +63,7 @@ record SubmitApi(
           result.status(),
           result.id(),
           result.status().isRefusal() ? null : result.index(),
+          answer.term(),
           answer.outcome());
     }
   }

@@ -32,7 +32,8 @@ class MessagesTest {
             "k".repeat(Payment.MAX_KEY_LENGTH),
             new InstructionId(Limits.MAX_MEMBERS - 1, 511, Limits.MAX_COUNTER),
             Limits.MAX_COUNTER,
-            Outcome.RESERVATION_MISMATCH.toOutcomeCode());
+            Outcome.RESERVATION_MISMATCH.toOutcomeCode(),
+            null);
     PaymentStates states =
         new PaymentStates(
             Collections.nCopies(20_000, state), List.of(), List.of(), Instant.EPOCH, null);

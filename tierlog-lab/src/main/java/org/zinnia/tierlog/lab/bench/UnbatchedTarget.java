@@ -34,7 +34,11 @@ final class UnbatchedTarget implements LoadTarget {
       return batching.submitInstruction(member, payload);
     }
     nextSequences.put(member, sequence + 1);
-    RetryToken token = new RetryToken(new InstructionId(member, STREAM, sequence), 0);
+    RetryToken token =
+        new RetryToken(
+            new InstructionId(member, STREAM, sequence),
+            0,
+            batching.getClient(member).getApplicationId());
     return new Accepted(
         token,
         batching

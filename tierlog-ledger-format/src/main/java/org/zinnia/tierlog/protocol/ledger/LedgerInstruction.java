@@ -8,6 +8,7 @@ import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -29,8 +30,17 @@ public sealed interface LedgerInstruction extends Encodable {
   /** The tag keeps other records that start with the same byte from becoming instructions. */
   Bytes PREFIX = Bytes.encodeUtf8("\3TLLEDGER");
 
+  /**
+   * Precedes the term of a reservation, unless that is 0. Protocol version 4 takes both for an
+   * attachment.
+   */
+  Bytes TERM_TAG = Bytes.encodeUtf8("TLOFTERM");
+
+  /** The offset of the first leg, in an instruction with legs. */
+  int LEGS_OFFSET = PREFIX.getLength() + 1 + Long.BYTES + Integer.BYTES;
+
   /** The size of the largest instruction without an attachment. */
-  int MAX_BYTES = PREFIX.getLength() + 1 + Long.BYTES + Integer.BYTES + Leg.MAX_COUNT * Leg.BYTES;
+  int MAX_BYTES = LEGS_OFFSET + Leg.MAX_COUNT * Leg.BYTES + TERM_TAG.getLength() + Long.BYTES;
 
   /** Returns what moves if {@code signingMember} signs it and its outcome is {@code SETTLED}. */
   default List<Leg> listSettledLegs(int signingMember) {
@@ -55,8 +65,11 @@ public sealed interface LedgerInstruction extends Encodable {
             new Defund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
         case LinkedTransfers.KIND -> new LinkedTransfers(in.readLong(), Leg.decodeList(in));
         case Reserve.KIND -> new Reserve(in.readLong(), Leg.decodeList(in));
-        case PostReservation.KIND -> new PostReservation(in.readLong(), Leg.decodeList(in));
-        case VoidReservation.KIND -> new VoidReservation(in.readLong());
+        case PostReservation.KIND ->
+            new PostReservation(
+                in.readLong(), Leg.decodeList(in), parseTerm(instruction, in.getOffset()));
+        case VoidReservation.KIND ->
+            new VoidReservation(in.readLong(), parseTerm(instruction, in.getOffset()));
         default -> null;
       };
     } catch (DecodeException | IllegalArgumentException _) {
@@ -72,7 +85,7 @@ public sealed interface LedgerInstruction extends Encodable {
       return;
     }
     int kind = instruction.get(PREFIX.getLength());
-    int offset = fieldsOffset + Long.BYTES + Integer.BYTES;
+    int offset = LEGS_OFFSET;
     if (kind <= Defund.KIND) {
       prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(fieldsOffset));
     } else if (kind <= PostReservation.KIND && offset < instruction.limit()) {
@@ -85,6 +98,23 @@ public sealed interface LedgerInstruction extends Encodable {
           prefetcher.prefetchRow(LedgerTables.RESERVED_AMOUNTS, instruction.getLong(offset));
         }
       }
+    }
+  }
+
+  /** Returns 0 unless {@code instruction} has the tag and a valid term at {@code offset}. */
+  private static long parseTerm(Bytes instruction, int offset) {
+    int termOffset = offset + TERM_TAG.getLength();
+    if (instruction.getLength() < termOffset + Long.BYTES
+        || !instruction.slice(offset, TERM_TAG.getLength()).equals(TERM_TAG)) {
+      return 0;
+    }
+    long term = new Decoder(instruction.slice(termOffset, Long.BYTES)).readLong();
+    return term >= 0 && term <= Term.MAX_NUMBER ? term : 0;
+  }
+
+  private static void writeTerm(Encoder encoder, long term) {
+    if (term != 0) {
+      encoder.writeFixedBytes(TERM_TAG).writeLong(term);
     }
   }
 
@@ -158,7 +188,7 @@ public sealed interface LedgerInstruction extends Encodable {
    */
   record LinkedTransfers(long expiresAtMs, List<Leg> legs) implements LedgerInstruction {
     /** The offset of the attachment if there is one leg. */
-    public static final int SINGLE_LEG_BYTES = MAX_BYTES - (Leg.MAX_COUNT - 1) * Leg.BYTES;
+    public static final int SINGLE_LEG_BYTES = LEGS_OFFSET + Leg.BYTES;
 
     private static final int KIND = 4;
 
@@ -206,13 +236,21 @@ public sealed interface LedgerInstruction extends Encodable {
    * Settles all legs of a reservation, or none.
    *
    * @param legs must equal the reservation's, so that the signature covers the terms
+   * @param term the term in which the reservation was made, since a recovery plan reuses ids
    */
-  record PostReservation(long reservationId, List<Leg> legs) implements LedgerInstruction {
+  record PostReservation(long reservationId, List<Leg> legs, long term)
+      implements LedgerInstruction {
     private static final int KIND = 6;
 
     public PostReservation {
       Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
+      Checks.checkRange("term", term, 0, Term.MAX_NUMBER);
       legs = Leg.copyList(legs);
+    }
+
+    /** Names a reservation from before the first recovery plan. */
+    public PostReservation(long reservationId, List<Leg> legs) {
+      this(reservationId, legs, 0);
     }
 
     @Override
@@ -223,20 +261,32 @@ public sealed interface LedgerInstruction extends Encodable {
     @Override
     public void encode(Encoder encoder) {
       writeHeader(encoder, KIND).writeLong(reservationId).writeList(legs);
+      writeTerm(encoder, term);
     }
   }
 
-  /** Releases a reservation. A member that pays or receives one of its legs signs it. */
-  record VoidReservation(long reservationId) implements LedgerInstruction {
+  /**
+   * Releases a reservation. A member that pays or receives one of its legs signs it.
+   *
+   * @param term as in a {@link PostReservation}
+   */
+  record VoidReservation(long reservationId, long term) implements LedgerInstruction {
     private static final int KIND = 7;
 
     public VoidReservation {
       Checks.checkRange("reservationId", reservationId, 0, Limits.MAX_COUNTER);
+      Checks.checkRange("term", term, 0, Term.MAX_NUMBER);
+    }
+
+    /** Names a reservation from before the first recovery plan. */
+    public VoidReservation(long reservationId) {
+      this(reservationId, 0);
     }
 
     @Override
     public void encode(Encoder encoder) {
       writeHeader(encoder, KIND).writeLong(reservationId);
+      writeTerm(encoder, term);
     }
   }
 }

@@ -45,7 +45,10 @@ public enum Outcome {
   ACCOUNT_EXISTS(24),
   ACCOUNT_NOT_EMPTY(25),
   NOT_ISSUER(26),
-  /** The reservation has never existed, or has been posted, voided or released by its expiry. */
+  /**
+   * The reservation has never existed, or has been posted, voided or released by its expiry, or is
+   * of another term.
+   */
   UNKNOWN_RESERVATION(27),
   /** The legs differ from those of the reservation. */
   RESERVATION_MISMATCH(28),
@@ -53,7 +56,7 @@ public enum Outcome {
   NOT_PARTY(29),
   /** It would exceed a limit on a member's accounts or reserved legs, or on a reserved amount. */
   LIMIT_EXCEEDED(30),
-  /** A gateway submitted it for another application than the one that ran at its index. */
+  /** It was signed for another application than the one that ran at its index. */
   WRONG_APPLICATION(254),
   /** The application threw an exception, and the instruction's writes were rolled back. */
   APPLICATION_ERROR(255);

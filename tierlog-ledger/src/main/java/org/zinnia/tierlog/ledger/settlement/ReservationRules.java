@@ -15,7 +15,7 @@ import org.zinnia.tierlog.protocol.ledger.Reservation;
 
 /**
  * Creates, posts, voids and expires reservations. Each of the last three removes the reservation,
- * and its id is a log index that never recurs, so at most one of them takes effect.
+ * and its id is a log index that never recurs in its term, so at most one of them takes effect.
  */
 final class ReservationRules {
   /** Bounds the end-of-block hook. The remaining expired reservations wait for the next block. */
@@ -68,7 +68,7 @@ final class ReservationRules {
   Outcome postReservation(
       BlockContext context, int signer, LedgerInstruction.PostReservation post) {
     State state = context.getState();
-    Reservation reservation = findReservation(state, post.reservationId());
+    Reservation reservation = findReservation(state, post.reservationId(), post.term());
     if (reservation == null) {
       return Outcome.UNKNOWN_RESERVATION;
     }
@@ -91,8 +91,10 @@ final class ReservationRules {
     return balances.settleLegs(state, reservation.legs());
   }
 
-  Outcome voidReservation(BlockContext context, int signer, long id) {
-    Reservation reservation = findReservation(context.getState(), id);
+  Outcome voidReservation(
+      BlockContext context, int signer, LedgerInstruction.VoidReservation voided) {
+    long id = voided.reservationId();
+    Reservation reservation = findReservation(context.getState(), id, voided.term());
     if (reservation == null) {
       return Outcome.UNKNOWN_RESERVATION;
     }
@@ -127,6 +129,14 @@ final class ReservationRules {
       releaseReservation(state, id, reservation);
       LedgerEvents.emitExpired(context, id, reservation.legs());
     }
+  }
+
+  /** A recovery plan may have given {@code id} to a reservation that the signer does not know. */
+  private static @Nullable Reservation findReservation(State state, long id, long term) {
+    Reservation reservation = findReservation(state, id);
+    return reservation == null || reservation.term() == null || reservation.term() == term
+        ? reservation
+        : null;
   }
 
   private static @Nullable Reservation findReservation(State state, long id) {

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Prefetcher;
 import org.zinnia.tierlog.application.Schema;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.runtime.BuiltInContext;
 import org.zinnia.tierlog.runtime.FastPath;
 
 /** Dispatches the ledger's instructions and hooks to their rules. */
@@ -91,7 +93,7 @@ final class SettlementApplication implements Application, FastPath {
     Outcome outcome =
         TransferRules.isPlain(payload)
             ? transfers.executePlain(context, instruction.member(), payload)
-            : executeLedgerInstruction(instruction, context);
+            : executeLedgerInstruction(instruction, (BuiltInContext) context);
     return OUTCOME_CODES[outcome.getCode()];
   }
 
@@ -139,7 +141,7 @@ final class SettlementApplication implements Application, FastPath {
     return LedgerInstruction.tryParse(Bytes.wrap(header));
   }
 
-  private Outcome executeLedgerInstruction(Instruction instruction, BlockContext context) {
+  private Outcome executeLedgerInstruction(Instruction instruction, BuiltInContext context) {
     int signer = instruction.member();
     return switch (parseInstruction(instruction)) {
       case null -> Outcome.MALFORMED;
@@ -157,11 +159,17 @@ final class SettlementApplication implements Application, FastPath {
           reservations.createReservation(
               context,
               instruction.index(),
-              new Reservation(signer, reserve.expiresAtMs(), reserve.legs()));
+              new Reservation(
+                  signer,
+                  reserve.expiresAtMs(),
+                  reserve.legs(),
+                  context.getProtocolVersion() >= ProtocolVersion.RESERVATION_TERMS
+                      ? context.getTerm()
+                      : null));
       case LedgerInstruction.PostReservation post ->
           reservations.postReservation(context, signer, post);
       case LedgerInstruction.VoidReservation voided ->
-          reservations.voidReservation(context, signer, voided.reservationId());
+          reservations.voidReservation(context, signer, voided);
     };
   }
 

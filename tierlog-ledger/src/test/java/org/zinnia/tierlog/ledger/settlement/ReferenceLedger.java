@@ -141,12 +141,12 @@ final class ReferenceLedger {
                 Outcome.INSUFFICIENT_FUNDS);
             checkRule(held + leg.amount() <= 1L << 62, Outcome.LIMIT_EXCEEDED);
           }
-          reservations.put(index, new Reservation(signer, expiresAtMs, legs.subList(0, count)));
+          reservations.put(index, new Reservation(signer, expiresAtMs, legs.subList(0, count), 0L));
         }
         checkRule(streamLegs(signer).count() <= MAX_RESERVED_LEG_COUNT, Outcome.LIMIT_EXCEEDED);
         return Outcome.RESERVED;
       }
-      case LedgerInstruction.PostReservation(long id, List<Leg> legs) -> {
+      case LedgerInstruction.PostReservation(long id, List<Leg> legs, long _) -> {
         Reservation reservation = removeReservation(id, signer);
         checkRule(legs.equals(reservation.legs()), Outcome.RESERVATION_MISMATCH);
         checkRule(
@@ -155,7 +155,7 @@ final class ReferenceLedger {
         checkRule(nowMs <= reservation.expiresAtMs(), Outcome.EXPIRED);
         legs.forEach(this::settleLeg);
       }
-      case LedgerInstruction.VoidReservation(long id) -> {
+      case LedgerInstruction.VoidReservation(long id, long _) -> {
         removeReservation(id, signer);
         return Outcome.VOIDED;
       }

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.Query;
@@ -137,25 +136,6 @@ class SettlementApplicationTest {
                     new LedgerInstruction.Reserve(Transfer.NO_EXPIRY, legs),
                     new LedgerInstruction.PostReservation(0, legs))))
         .containsExactly(Outcome.RESERVED, Outcome.SETTLED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1023: a reservation's id is a log index, which a recovery plan reuses",
-      withExceptions = AssertionError.class)
-  void aVoidThatIsRepeatedAfterAPlanReleasesNoOtherReservation() {
-    LedgerInstruction kept = new LedgerInstruction.Reserve(500, LEGS);
-    LedgerInstruction cancelled = new LedgerInstruction.Reserve(600, LEGS);
-    LedgerInstruction cancellation = new LedgerInstruction.VoidReservation(1);
-    executeInstructions(List.of(kept, cancelled, cancellation));
-
-    // The plan gives up all three, and another instruction precedes their repetition.
-    tester = createTester(SETTINGS);
-    executeInstructions(
-        List.of(new LedgerInstruction.Fund(PAYER, 1, EUR), kept, cancelled, cancellation));
-
-    assertThat(executeInstructions(List.of(new LedgerInstruction.PostReservation(1, LEGS))))
-        .containsExactly(Outcome.SETTLED);
   }
 
   @Test

@@ -43,6 +43,9 @@ public record ApplicationSpec(
    */
   public static final String DEFAULT_CURRENCY = "default_currency";
 
+  /** The {@link #computeId id} of the built-in ledger. */
+  public static final long LEDGER_ID = 0;
+
   public static final ApplicationSpec DEFAULT = new ApplicationSpec(Map.of());
 
   public ApplicationSpec {
@@ -84,6 +87,11 @@ public record ApplicationSpec(
   public @Nullable String findDefaultCurrency() {
     String code = settings.getOrDefault(DEFAULT_CURRENCY, "");
     return jarSha256 == null && code.matches("[A-Za-z]{3}") ? code.toUpperCase(Locale.ROOT) : null;
+  }
+
+  /** Returns the number by which a bundle names this application, whatever its settings. */
+  public long computeId() {
+    return jarSha256 == null ? LEDGER_ID : jarSha256.word0() == LEDGER_ID ? 1 : jarSha256.word0();
   }
 
   /** Names the application for an operator. */

@@ -53,6 +53,12 @@ public final class ProtocolVersion {
   /** From this version on, an application's checked exception is rolled back like any other. */
   public static final int CHECKED_EXCEPTIONS = 5;
 
+  /** From this version on, only the application that a bundle names executes it. */
+  public static final int BUNDLE_APPLICATIONS = 5;
+
+  /** From this version on, a post or a void must name the term of its reservation. */
+  public static final int RESERVATION_TERMS = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -18,19 +19,23 @@ import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
  * A parsed bundle, whose signature has not been checked. It is a view of its encoding:
  *
  * <pre>
- * {@link BundlePrefix} (8) | first sequence (8) | writer id (8) | key index (1) | signature (64) |
+ * {@link BundlePrefix} (8 or 16) | first sequence (8) | writer id (8) | key index (1) | signature (64) |
  * instruction count (4) | for each instruction: length (4), bytes
  * </pre>
  *
  * <p>The Merkle root is not transmitted. Each receiver computes it from the instructions.
  */
 public final class Bundle implements Encodable {
-  /** Encoded size without the instructions and their length prefixes. */
+  /**
+   * Encoded size without the instructions and their length prefixes. A jar's bundle has 8 bytes
+   * more.
+   */
   public static final int OVERHEAD_BYTES = 29 + Ed25519Scheme.SIGNATURE_BYTES;
 
   private final Bytes encoding;
   private final StreamId stream;
   private final long term;
+  private final long applicationId;
   private final long firstSequence;
   private final long writerId;
   private final int keyIndex;
@@ -44,6 +49,7 @@ public final class Bundle implements Encodable {
     BundlePrefix prefix = BundlePrefix.decode(decoder);
     stream = prefix.stream();
     term = prefix.term();
+    applicationId = prefix.applicationId();
     firstSequence = decoder.readLong();
     writerId = decoder.readLong();
     keyIndex = decoder.readByte();
@@ -69,11 +75,12 @@ public final class Bundle implements Encodable {
   /** Computes a header for {@code epoch} with writer id 0, for a stream that has one writer. */
   public static BundleHeader createHeader(
       Epoch epoch, StreamId stream, long firstSequence, List<Bytes> instructions) {
-    return createHeader(
-        stream, BundleHeader.getRequiredTerm(epoch), firstSequence, 0, instructions);
+    return createHeader(stream, BundleHeader.getRequiredTerm(epoch), firstSequence, 0, instructions)
+        .withApplication(
+            epoch.getConfiguration().application().computeId(), epoch.getConfiguration());
   }
 
-  /** Computes the header that {@link #assemble} needs a signature of. */
+  /** Computes the header that {@link #assemble} needs a signature of, for the built-in ledger. */
   public static BundleHeader createHeader(
       StreamId stream, long term, long firstSequence, long writerId, List<Bytes> instructions) {
     MerkleHasher hasher = new MerkleHasher();
@@ -87,13 +94,14 @@ public final class Bundle implements Encodable {
   /** Encodes a bundle that was signed with the member's client key number {@code keyIndex}. */
   public static Bundle assemble(
       BundleHeader header, int keyIndex, Bytes signature, List<Bytes> instructions) {
-    int size = OVERHEAD_BYTES;
+    int size =
+        OVERHEAD_BYTES + (header.applicationId() == ApplicationSpec.LEDGER_ID ? 0 : Long.BYTES);
     for (Bytes instruction : instructions) {
       size += Integer.BYTES + instruction.getLength();
     }
     Encoder encoder = new Encoder(size);
     encoder
-        .write(new BundlePrefix(header.stream(), header.term()))
+        .write(new BundlePrefix(header.stream(), header.term(), header.applicationId()))
         .writeLong(header.firstSequence());
     encoder.writeLong(header.writerId()).writeByte(keyIndex);
     encoder.writeFixedBytes(signature).writeList(instructions, Encoder::writeBytes);
@@ -108,7 +116,10 @@ public final class Bundle implements Encodable {
    * Returns whether the bundle's term or format can only be that of a successor of {@code epoch}.
    */
   public boolean isAheadOf(Epoch epoch) {
-    return term > BundleHeader.getRequiredTerm(epoch) && term >= epoch.getTerm().number();
+    return (term > BundleHeader.getRequiredTerm(epoch)
+            || applicationId
+                != BundleHeader.selectApplicationId(applicationId, epoch.getConfiguration()))
+        && term >= epoch.getTerm().number();
   }
 
   public long getTerm() {
@@ -167,7 +178,13 @@ public final class Bundle implements Encodable {
           LeafKind.INSTRUCTION, encoding, getInstructionOffset(i), getInstructionLength(i));
     }
     return new BundleHeader(
-        stream, term, firstSequence, writerId, getInstructionCount(), hasher.computeRoot());
+        stream,
+        term,
+        firstSequence,
+        writerId,
+        getInstructionCount(),
+        hasher.computeRoot(),
+        applicationId);
   }
 
   @Override

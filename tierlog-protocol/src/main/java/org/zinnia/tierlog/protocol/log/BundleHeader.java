@@ -4,6 +4,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Term;
@@ -22,9 +24,18 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
  * @param writerId tells apart writers that assign the same identifiers to equal bytes. If the
  *     bundle {@link #hasGeneration}, it is the writer's generation.
  * @param root the Merkle root of the instructions, as {@link LeafKind#INSTRUCTION} leaves
+ * @param applicationId the {@link ApplicationSpec#computeId id} of the only application that may
+ *     execute the instructions. Before {@link ProtocolVersion#BUNDLE_APPLICATIONS} it is always the
+ *     ledger's, and has no effect.
  */
 public record BundleHeader(
-    StreamId stream, long term, long firstSequence, long writerId, int instructionCount, Hash root)
+    StreamId stream,
+    long term,
+    long firstSequence,
+    long writerId,
+    int instructionCount,
+    Hash root,
+    long applicationId)
     implements Encodable {
   /** The term of a bundle in the format of protocol versions 1 to 3. */
   public static final long NO_TERM = -1;
@@ -33,6 +44,45 @@ public record BundleHeader(
     Checks.checkRange("term", term, NO_TERM, Term.MAX_NUMBER);
     Checks.checkRange("firstSequence", firstSequence, 0, Limits.MAX_COUNTER);
     Checks.checkRange("instructionCount", instructionCount, 1, Limits.MAX_BUNDLE_INSTRUCTIONS);
+    Checks.checkArgument(
+        term != NO_TERM || applicationId == ApplicationSpec.LEDGER_ID,
+        "a bundle without a term cannot name a jar");
+  }
+
+  /** Creates a header for the built-in ledger. */
+  public BundleHeader(
+      StreamId stream,
+      long term,
+      long firstSequence,
+      long writerId,
+      int instructionCount,
+      Hash root) {
+    this(stream, term, firstSequence, writerId, instructionCount, root, ApplicationSpec.LEDGER_ID);
+  }
+
+  /**
+   * Returns this header with {@code id} as its application, if {@code configuration} has a format
+   * for that, and else with the ledger's.
+   */
+  public BundleHeader withApplication(long id, Configuration configuration) {
+    return new BundleHeader(
+        stream,
+        term,
+        firstSequence,
+        writerId,
+        instructionCount,
+        root,
+        term == NO_TERM ? ApplicationSpec.LEDGER_ID : selectApplicationId(id, configuration));
+  }
+
+  /**
+   * Returns the {@link #applicationId} that a valid bundle for application {@code id} has under
+   * {@code configuration}.
+   */
+  public static long selectApplicationId(long id, Configuration configuration) {
+    return configuration.version() >= ProtocolVersion.BUNDLE_APPLICATIONS
+        ? id
+        : ApplicationSpec.LEDGER_ID;
   }
 
   public static BundleHeader decode(Decoder decoder) {
@@ -43,7 +93,8 @@ public record BundleHeader(
         decoder.readLong(),
         decoder.readLong(),
         decoder.readInt(),
-        Hash.decode(decoder));
+        Hash.decode(decoder),
+        prefix.applicationId());
   }
 
   /** Returns the {@link #term} of the bundles that are valid in {@code epoch}. */
@@ -70,14 +121,16 @@ public record BundleHeader(
   /** Returns why the bundle's format or term is invalid in {@code epoch}, or null if neither is. */
   public @Nullable String findTermFault(Epoch epoch) {
     long requiredTerm = getRequiredTerm(epoch);
+    boolean hasValidFormat =
+        applicationId == selectApplicationId(applicationId, epoch.getConfiguration());
     if (isRevokedIn(epoch.getTerm().number())) {
       return "the recovery plan of term %d has revoked the bundle"
           .formatted(epoch.getTerm().number());
     }
-    if (term == requiredTerm) {
+    if (term == requiredTerm && hasValidFormat) {
       return null;
     }
-    return term == NO_TERM || requiredTerm == NO_TERM
+    return !hasValidFormat || term == NO_TERM || requiredTerm == NO_TERM
         ? "the bundle is not in the format of protocol version "
             + epoch.getConfiguration().version()
         : "the bundle is of term %d, expected %d".formatted(term, requiredTerm);
@@ -102,7 +155,7 @@ public record BundleHeader(
   @Override
   public void encode(Encoder encoder) {
     encoder
-        .write(new BundlePrefix(stream, term))
+        .write(new BundlePrefix(stream, term, applicationId))
         .writeLong(firstSequence)
         .writeLong(writerId)
         .writeInt(instructionCount)

@@ -192,6 +192,21 @@ public final class EpochChain {
     return getEpoch(low);
   }
 
+  /** Returns the term in which the log has ordered {@code index}, as far as the chain shows. */
+  public long findTermOfIndex(long index) {
+    List<Epoch> epochs = state.epochs();
+    int low = 0;
+    for (int high = epochs.size() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (epochs.get(middle).getStartCheckpoint().logSize() <= index) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return epochs.get(low).getTerm().number();
+  }
+
   /** Returns the boundary that has added a known member, or the genesis for a founder. */
   public Checkpoint findJoiningBoundary(int member) {
     return state.epochs().stream()

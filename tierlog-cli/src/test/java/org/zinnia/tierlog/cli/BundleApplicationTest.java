@@ -1,0 +1,79 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/** Bug 1010: an instruction runs only under the application that its token names. */
+class BundleApplicationTest {
+  private static final Bytes DATA = Bytes.encodeUtf8("data");
+
+  @TempDir Path directory;
+
+  private static TierlogClient connectClient(
+      GovernanceCluster cluster, ClientContext context, int stream) throws IOException {
+    return context.newClient(0, cluster.readClientKey(0)).setStreams(stream, 1).connect().join();
+  }
+
+  private static String awaitOutcome(TierlogClient client, CompletableFuture<Receipt> receipt) {
+    return client.getOutcomeCode(receipt.join().getIndex()).join().name();
+  }
+
+  @Test
+  void aRetryKeepsItsApplicationAndItsFirstOutcome() throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+      TierlogClient crashed = connectClient(cluster, context, 0);
+      TierlogClient running = connectClient(cluster, context, 1);
+      Receipt saved = crashed.submit(DATA).receipt().join();
+      RetryToken unsent = RetryToken.parse(crashed.prepare(DATA).getRetryToken().toString());
+      crashed.close();
+
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory, "second"));
+      TierlogClient restarted = connectClient(cluster, context, 0);
+
+      CompletableFuture<Receipt> repeated = restarted.retry(saved.getRetryToken(), DATA);
+      assertThat(repeated.join().getIndex()).isEqualTo(saved.getIndex());
+      assertThat(awaitOutcome(restarted, repeated)).isEqualTo("recorded");
+      assertThat(awaitOutcome(restarted, restarted.retry(unsent, DATA)))
+          .isEqualTo("wrong_application");
+      assertThat(awaitOutcome(running, running.submit(DATA).receipt()))
+          .isEqualTo("wrong_application");
+      assertThat(awaitOutcome(restarted, restarted.submit(DATA).receipt())).isEqualTo("recorded");
+
+      cluster.applyChanges("--built-in-ledger");
+      assertThat(awaitOutcome(restarted, restarted.submit(DATA).receipt()))
+          .isEqualTo("wrong_application");
+    }
+  }
+
+  @Test
+  void aClientOfAJarContinuesAcrossTheActivationOfVersionFive() throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory, 4);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+      TierlogClient client = connectClient(cluster, context, 0);
+      Receipt saved = client.submit(DATA).receipt().join();
+      assertThat(saved.getRetryToken().applicationId()).isZero();
+
+      cluster.applyChanges("--protocol-version 5");
+      client.refreshFloor().join();
+
+      assertThat(awaitOutcome(client, client.retry(saved.getRetryToken(), DATA)))
+          .isEqualTo("recorded");
+      assertThat(awaitOutcome(client, client.submit(DATA).receipt())).isEqualTo("recorded");
+    }
+  }
+}
