@@ -1,14 +1,24 @@
-# Bug 1028: replacing every disk destroys the events above a lost block
+# Bug 1028: replacing every disk destroyed the events above a lost block
 
-Open. **Found by** an independent model tester, on real processes. All replicas had lost one block. Their disks were then replaced one at a time, each after `/readyz` said
+Fixed. **Found by** an independent model tester, on real processes. All replicas had lost one block. Their disks were then replaced one at a time, each after `/readyz` said
 "no member has more of them". After the last one, `feed --from 0` and `events` failed on every replica, for a member that was no party to the lost block. Entries and outcomes were still served.
+A review added that events below the snapshot were never restored after damage or a lost archive, so their copies only dwindled.
 
-**Cause.** `PeerSweep` copies blocks, certificates and outcomes, but no events, and then counts the peer as exhausted. A new disk gets past events only by executing their blocks,
-and nobody can execute above a lost one. The loss is permanent once the last old disk is gone.
+**Cause.** Only execution wrote events, and nothing recorded which were missing. Nobody can execute above a lost block, and the repair of outcomes discarded its events.
+
+**Fix.** `EventCoverage` records the stored batches of each feed against the sizes in the certified state. The difference counts as missing history. `EventBackfill` copies it from peers with range proofs,
+and `HistoryExecutor` recomputes what no peer supplies. A failed read, an absent file and the scrub each cause an `EventScan`, which rebuilds the coverage.
 
 | Option | Verdict |
 |---|---|
-| Copy feed batches in the sweep, verify them against the certified feed heads, and keep a peer on the list while it has batches that this replica lacks | Not tried, for lack of time |
+| Copy in `PeerSweep`, as soon as batches are missing | Rejected on paper: every new disk would store its events twice, since executing the backfill produces them |
+| Write copies into the files of execution | Rejected on paper: those are ordered by height and cover all members, and a batch does not state its height |
+| Read all files at each start instead of storing the coverage | Rejected on paper: a year has about 100,000 archived files |
+| Recompute each span once for each loss | Failed in `computesEventsAgainThatEveryReplicaHasLost`: damage above the stored snapshot was never reached. A span is now repeated until its snapshot has passed the loss |
 
-**Test.** `LostBlockTest.keepsEventsAboveALostBlockWhenEveryDiskIsReplaced`, which is expected to fail: "this replica lacks event batch 21 of member 0".
-Its control, `keepsEventsAboveALostBlockWhileOneOldDiskRemains`, passes.
+**Tests.** `LostBlockTest.keepsEventsAboveALostBlockWhenEveryDiskIsReplaced` was expected to fail, and passes unchanged. `EventRepairTest` was written after the fix. It covers damage, forged answers, deleted files and a loss on every replica.
+
+**Cost.** Not measured. Each snapshot writes one more small file, the scrub also reads the events, and each new horizon reads its base snapshot once more.
+The first start on a directory of 0.4.0 reads all event files, and `/readyz` fails until that ends. The opening waits for about 64 MiB of them.
+
+**Limit.** The scan trusts checksums. Events of a discarded log that execution never overwrites, because they are above a lost block, count as stored; their proofs fail, and clients ask another replica.

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
@@ -344,5 +345,17 @@ public final class MemoryStore implements ReplicaStore {
               case "isBaseDamaged" -> false;
               default -> throw new UnsupportedOperationException(method.getName());
             });
+  }
+
+  @Override
+  public EventStore getEventStore() {
+    return Reflection.newProxy(
+        EventStore.class,
+        (_, method, _) -> {
+          if (!method.getName().equals("getGaps")) {
+            throw new UnsupportedOperationException(method.getName());
+          }
+          return new EventStore.Gaps(List.of(), /* isScanDue= */ false, Long.MAX_VALUE, 0);
+        });
   }
 }

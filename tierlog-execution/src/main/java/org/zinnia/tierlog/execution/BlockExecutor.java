@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -62,6 +63,8 @@ public final class BlockExecutor {
 
   /** Null while blocks below the stored snapshot are repeated. */
   private EventStore.@Nullable Writer eventWriter;
+
+  private Consumer<List<FeedLeaf>> repeatedEventListener = _ -> {};
 
   /** Stays in the CPU's cache, unlike a new array for each batch. */
   private byte[] batchBuffer = new byte[0];
@@ -204,8 +207,12 @@ public final class BlockExecutor {
     return executedHeight;
   }
 
-  /** Makes execution start at the span's base, and leave the stored snapshot as it is. */
-  void startFromBase() {
+  /**
+   * Makes execution start at the span's base, and leave the stored snapshot as it is. {@code
+   * listener} receives the events of each block.
+   */
+  void startFromBase(Consumer<List<FeedLeaf>> listener) {
+    repeatedEventListener = listener;
     isStarted = true;
     restoreBaseState();
     storedHeight = Long.MAX_VALUE;
@@ -237,7 +244,9 @@ public final class BlockExecutor {
         state.executeBlock(
             block.getCheckpoint(),
             visitor -> new BlockContents(log, block).forEachRun(this::getBatchBuffer, visitor));
-    if (eventWriter != null && !state.getEvents().isEmpty()) {
+    if (eventWriter == null) {
+      repeatedEventListener.accept(state.getEvents());
+    } else if (!state.getEvents().isEmpty()) {
       uncertifiedEvents.put(block.getHeight(), state.getEvents());
     }
     if (outcomes != null) {
@@ -356,7 +365,15 @@ public final class BlockExecutor {
             height, log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
     executedHeight = height;
     storedHeight = executedHeight;
-    resumeState = publishSnapshot(header.summary().block());
+    ExecutionSnapshot restored = publishSnapshot(header.summary().block());
+    resumeState = restored;
+    store
+        .getEventStore()
+        .expectBatches(
+            height,
+            IntStream.range(0, restored.streams().members().size())
+                .mapToObj(member -> restored.application().getFeed(member).leafCount())
+                .toList());
   }
 
   private void checkSummaryMatchesLog(StateSummary summary) {

@@ -1,21 +1,26 @@
 package org.zinnia.tierlog.execution;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.OutcomeTransfer.MissingOutcomes;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
 /**
- * Executes old blocks: backfilled ones, and those whose outcomes damage has destroyed. It stops at
- * a missing block, and goes on when that is back. One thread calls it.
+ * Executes old blocks: backfilled ones, and those whose outcomes or events damage has destroyed. It
+ * stops at a missing block, and goes on when that is back. One thread calls it.
  */
 final class HistoryExecutor {
   /**
@@ -25,6 +30,15 @@ final class HistoryExecutor {
 
   /** A quorum has executed these blocks, so the cause is local, such as a deleted jar. */
   private static final int CALLS_PER_APPLICATION_RETRY = 1024;
+
+  private static final int EVENT_BYTES_PER_WRITE = 4 << 20;
+  private static final int LEAF_COST_BYTES = 512;
+
+  /**
+   * A repetition of a span up to {@code endHeight}, for missing events of blocks up to {@code
+   * lossHeight}.
+   */
+  private record EventRepair(long lossCount, long lossHeight, long endHeight) {}
 
   private record LeafRange(long firstIndex, long endIndex) {
     boolean overlapsRange(MissingOutcomes other) {
@@ -53,6 +67,17 @@ final class HistoryExecutor {
 
   private int callsUntilRetry;
 
+  /** By base height: the last one that has ended. */
+  private final Map<Long, EventRepair> eventRepairs = new HashMap<>();
+
+  /** What {@link #executor} does, if it runs for the events. */
+  private @Nullable EventRepair eventRepair;
+
+  private final List<FeedLeaf> repeatedEvents = new ArrayList<>();
+  private long repeatedEventBytes;
+  private final AtomicBoolean isEventRepairRequested = new AtomicBoolean();
+  private final AtomicLong executedCount = new AtomicLong();
+
   HistoryExecutor(
       Genesis genesis, LogStore log, ExecutionStore store, Supplier<StateMachine> machineFactory) {
     this.genesis = genesis;
@@ -68,7 +93,7 @@ final class HistoryExecutor {
       return false;
     }
     try {
-      if (!canContinue() && !selectSpan()) {
+      if (!canContinue() && !selectSpan() && !selectEventRepair()) {
         return false;
       }
       BlockExecutor current = Objects.requireNonNull(executor);
@@ -76,10 +101,23 @@ final class HistoryExecutor {
       if (!isRepairing) {
         reachedHeights.merge(current.getBaseHeight(), current.getExecutedHeight(), Math::max);
       }
-      if (current.getExecutedHeight() >= endHeight
-          || (isRepairing && !lacksOutcomes(current.getExecutedHeight(), endHeight))) {
+      executedCount.addAndGet(hasExecuted ? 1 : 0);
+      boolean isDone =
+          current.getExecutedHeight() >= endHeight
+              || (isRepairing
+                  && !lacksOutcomes(current.getExecutedHeight(), endHeight)
+                  && (eventRepair == null || !lacksEvents()));
+      if (isDone || repeatedEventBytes >= EVENT_BYTES_PER_WRITE) {
+        store.getEventStore().restoreBatches(repeatedEvents);
+        repeatedEvents.clear();
+        repeatedEventBytes = 0;
+      }
+      if (isDone) {
         executor = null;
         store.syncOutcomes();
+        if (eventRepair != null) {
+          eventRepairs.put(current.getBaseHeight(), eventRepair);
+        }
       }
       return hasExecuted;
     } catch (ApplicationFailedException e) {
@@ -94,6 +132,16 @@ final class HistoryExecutor {
       callsUntilRetry = CALLS_PER_RETRY;
       return false;
     }
+  }
+
+  /** See {@link StateTransfer#getExecutedOldBlockCount}. Any thread may call it. */
+  long getExecutedCount() {
+    return executedCount.get();
+  }
+
+  /** See {@link StateTransfer#requestEventRepair}. Any thread may call it. */
+  void requestEventRepair() {
+    isEventRepairRequested.set(true);
   }
 
   /** Discards what it knows of the spans, after some may have been merged. */
@@ -146,6 +194,45 @@ final class HistoryExecutor {
     return false;
   }
 
+  /** Batch numbers do not tell the heights of missing events, so whole spans are repeated. */
+  private boolean selectEventRepair() {
+    if (!isEventRepairRequested.getAndSet(false) || !lacksEvents()) {
+      return false;
+    }
+    EventStore.Gaps gaps = store.getEventStore().getGaps();
+    List<Long> baseHeights =
+        log.getSpans().stream().map(Span::baseHeight).filter(store::hasBaseState).toList();
+    eventRepairs.keySet().retainAll(baseHeights);
+    for (long baseHeight : baseHeights) {
+      long lastHeight =
+          Math.min(store.getSnapshotHeight(baseHeight), store.getExecutableHeight(baseHeight));
+      EventRepair previous = eventRepairs.get(baseHeight);
+      if (previous == null || previous.lossCount() != gaps.lossCount()) {
+        previous = new EventRepair(gaps.lossCount(), gaps.height(), baseHeight);
+      }
+      if (previous.endHeight() < Math.min(previous.lossHeight(), lastHeight)) {
+        startExecutor(baseHeight, lastHeight, /* isRepair= */ true);
+        eventRepair = new EventRepair(gaps.lossCount(), previous.lossHeight(), lastHeight);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean lacksEvents() {
+    return !store.getEventStore().getGaps().ranges().isEmpty();
+  }
+
+  private void collectEvents(List<FeedLeaf> leaves) {
+    if (lacksEvents()) {
+      repeatedEvents.addAll(leaves);
+      repeatedEventBytes +=
+          leaves.stream()
+              .mapToLong(leaf -> LEAF_COST_BYTES + (long) leaf.batch().encodedEvents().getLength())
+              .sum();
+    }
+  }
+
   private boolean lacksOutcomes(long baseHeight, long lastHeight) {
     // The first test reads nothing from the disk.
     return store.lacksOutcomes(0, Long.MAX_VALUE)
@@ -160,9 +247,12 @@ final class HistoryExecutor {
     executor = new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {});
     executor.storeOutcomes(lastHeight);
     isRepairing = isRepair;
+    eventRepair = null;
+    repeatedEvents.clear();
+    repeatedEventBytes = 0;
     endHeight = lastHeight;
     if (isRepair) {
-      executor.startFromBase();
+      executor.startFromBase(this::collectEvents);
     }
   }
 }

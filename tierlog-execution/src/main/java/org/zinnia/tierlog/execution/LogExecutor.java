@@ -182,6 +182,16 @@ public final class LogExecutor implements StateTransfer {
   }
 
   @Override
+  public long getExecutedOldBlockCount() {
+    return history.getExecutedCount();
+  }
+
+  @Override
+  public void requestEventRepair() {
+    history.requestEventRepair();
+  }
+
+  @Override
   public ChunkSink openDownload(long height, long byteCount) {
     return store.openStateDownload(height, byteCount);
   }

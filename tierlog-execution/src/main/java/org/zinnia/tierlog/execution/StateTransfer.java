@@ -33,6 +33,12 @@ public interface StateTransfer {
    */
   long getFirstSkippedHeight();
 
+  /** Returns how many blocks below the last snapshot this process has executed. */
+  long getExecutedOldBlockCount();
+
+  /** Has execution repeat the stored blocks, if it has not tried them for the missing events. */
+  void requestEventRepair();
+
   /** See {@link ExecutionStore#openStateDownload}. */
   ChunkSink openDownload(long height, long byteCount);
 

@@ -219,6 +219,7 @@ final class HistorySync {
           SyncMessage.Runs _,
           SyncMessage.Orphans _,
           SyncMessage.BaseAnswer _,
+          SyncMessage.Events _,
           SyncMessage.Codes _,
           SyncMessage.Leaves _ ->
           backfill.onAnswer(sender, message);

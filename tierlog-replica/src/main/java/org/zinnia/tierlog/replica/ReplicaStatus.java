@@ -26,7 +26,8 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * @param checkpoint the last committed one
  * @param caughtUpAtMs its host's monotonic time when it last committed a block without lagging, or
  *     {@link Long#MIN_VALUE} until it has done so and has timed a sync
- * @param missingBlockCount how many blocks lack their commit record, a batch or their outcomes
+ * @param missingBlockCount how many blocks lack their commit record, a batch, their outcomes or
+ *     events
  * @param installedSnapshotCount how many snapshots of peers it has installed since its start
  * @param possibleSources the members that may have some of what is missing
  * @param feed null for a voter

@@ -42,4 +42,12 @@ final class EmptyStateTransfer implements StateTransfer {
       StateSummary summary, List<Bytes> chunks, Configuration configuration) {
     throw new IllegalArgumentException("this shell has no state");
   }
+
+  @Override
+  public long getExecutedOldBlockCount() {
+    return 0;
+  }
+
+  @Override
+  public void requestEventRepair() {}
 }

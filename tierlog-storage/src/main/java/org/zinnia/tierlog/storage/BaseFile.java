@@ -1,14 +1,26 @@
 package org.zinnia.tierlog.storage;
 
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.core.message.BasePage;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.ChunkList;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedHead;
+import org.zinnia.tierlog.protocol.state.StateProof;
 
 /**
  * A base snapshot, which never changes: a {@link ChunkFile} with a {@link BaseHeader} and then the
@@ -59,6 +71,36 @@ record BaseFile(Disk disk, long height) {
   List<Bytes> readState() {
     List<Bytes> chunks = getFile().openChunks();
     return chunks.isEmpty() ? chunks : chunks.subList(1, chunks.size());
+  }
+
+  /**
+   * Returns the number of event batches by member, or nothing if the file is missing or damaged.
+   */
+  Optional<Map<Integer, Long>> readFeedSizes() {
+    List<Bytes> chunks = readState();
+    if (chunks.isEmpty()) {
+      return Optional.empty();
+    }
+    Query query = Query.selectAll(FeedBatch.ACCUMULATORS);
+    List<Row> rows = new ArrayList<>();
+    try {
+      // The first chunk is the header.
+      for (Bytes chunk : chunks.subList(1, chunks.size())) {
+        Decoder.decodeAll(chunk, StateProof::decode)
+            .getPages()
+            .forEach(page -> page.collectRows(query, Integer.MAX_VALUE, rows));
+      }
+    } catch (DecodeException | IllegalArgumentException _) {
+      // A state from before protocol version 4 has no tables, and no events.
+    } catch (HistoryUnavailableException _) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        rows.stream()
+            .collect(
+                Collectors.toMap(
+                    row -> ByteBuffer.wrap(row.getKey()).getInt(),
+                    row -> FeedHead.parseRow(row.getValue()).getBatchCount())));
   }
 
   /** See {@link RetentionStore#readBasePage}. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -24,14 +25,18 @@ import org.zinnia.tierlog.protocol.state.FeedLeaf;
  * hashes:  accumulator before the first batch | list of leaf hash (32) and encoded size (4)
  * </pre>
  *
- * @param height the last height that its first group covers
+ * @param part for a file of execution, numbered by the last height that its first group covers
  */
-record EventFile(Disk disk, long height) {
+record EventFile(Disk disk, FilePart part) {
   /** The files are {@link FilePart}s, numbered by their heights. */
   static final String FILE_NAME = "events";
 
   static final String NAME_PREFIX = FILE_NAME + "-";
   static final int MAX_GROUPS = 256;
+
+  /** A file gets no further group once it has this size. */
+  static final long TARGET_BYTES = 64 << 20;
+
   static final int FIRST_GROUP_OFFSET = MAX_GROUPS * Long.BYTES;
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
@@ -46,10 +51,24 @@ record EventFile(Disk disk, long height) {
 
   /** One member's batches in a group: their hashes, and the offsets of their frames. */
   record Section(
-      EventFile file, MerkleAccumulator previous, List<Hash> hashes, List<Long> offsets) {}
+      EventFile file, MerkleAccumulator previous, List<Hash> hashes, List<Long> offsets) {
+    boolean containsBatch(long number) {
+      return number >= previous.leafCount() && number < previous.leafCount() + hashes.size();
+    }
+
+    /** Returns null if the batch is damaged. */
+    @Nullable FeedBatch findBatch(long number) {
+      Bytes payload = file.findFrame(offsets.get((int) (number - previous.leafCount())));
+      return payload == null ? null : Decoder.decodeAll(payload, FeedBatch::decode);
+    }
+  }
+
+  EventFile(Disk disk, long height) {
+    this(disk, new FilePart(FILE_NAME, height));
+  }
 
   String getName() {
-    return NAME_PREFIX + height;
+    return part.getName();
   }
 
   /** Writes a group at {@code offset}, and returns the offset that follows it. */
@@ -99,6 +118,12 @@ record EventFile(Disk disk, long height) {
     return endOffset;
   }
 
+  void sync() {
+    try (DiskFile file = disk.openFile(getName())) {
+      file.sync();
+    }
+  }
+
   private static long addFrame(List<Bytes> parts, long offset, List<Bytes> payload) {
     List<Bytes> frame = Frame.encode(offset, _ -> {}, payload);
     parts.addAll(frame);
@@ -107,12 +132,27 @@ record EventFile(Disk disk, long height) {
 
   /** Returns null if the group is missing or damaged. */
   @Nullable Entry findEntry(int groupIndex, int member) {
+    Bytes directory = findDirectory(groupIndex);
+    return directory == null ? null : parseEntry(directory, member);
+  }
+
+  /** Returns each member's entry, or none if the group is missing or damaged. */
+  List<Entry> listEntries(int groupIndex) {
+    Bytes directory = findDirectory(groupIndex);
+    return directory == null
+        ? List.of()
+        : IntStream.range(0, directory.getLength() / ENTRY_BYTES)
+            .mapToObj(member -> parseEntry(directory, member))
+            .toList();
+  }
+
+  private @Nullable Bytes findDirectory(int groupIndex) {
     Bytes slot = disk.read(getName(), (long) groupIndex * Long.BYTES, Long.BYTES);
-    Bytes directory =
-        slot.getLength() == Long.BYTES ? findFrame(new Decoder(slot).readLong()) : null;
-    if (directory == null) {
-      return null;
-    }
+    return slot.getLength() == Long.BYTES ? findFrame(new Decoder(slot).readLong()) : null;
+  }
+
+  private static Entry parseEntry(Bytes directory, int member) {
+
     if (member >= directory.getLength() / ENTRY_BYTES) {
       return new Entry(0, 0);
     }
@@ -136,12 +176,6 @@ record EventFile(Disk disk, long height) {
       offset += Frame.getHeaderBytes(0) + (long) in.readInt();
     }
     return section;
-  }
-
-  /** Returns null if the batch is damaged. */
-  @Nullable FeedBatch findBatch(long offset) {
-    Bytes payload = findFrame(offset);
-    return payload == null ? null : Decoder.decodeAll(payload, FeedBatch::decode);
   }
 
   private @Nullable Bytes findFrame(long offset) {

@@ -1,14 +1,16 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -21,6 +23,8 @@ final class FeedReader implements EventStore.Reader {
 
   private final Disk disk;
   private final long[] fileHeights;
+  private final EventCopies copies;
+  private final EventCoverage coverage;
   private final int member;
   private final MerkleAccumulator feed;
   private final Map<GroupId, Optional<EventFile.Entry>> entries = new HashMap<>();
@@ -28,7 +32,15 @@ final class FeedReader implements EventStore.Reader {
   /** By the number of their first batch. */
   private final NavigableMap<Long, EventFile.Section> sections = new TreeMap<>();
 
-  FeedReader(Disk disk, long[] fileHeights, int member, MerkleAccumulator feed) {
+  FeedReader(
+      Disk disk,
+      long[] fileHeights,
+      EventCopies copies,
+      EventCoverage coverage,
+      int member,
+      MerkleAccumulator feed) {
+    this.copies = copies;
+    this.coverage = coverage;
     this.disk = disk;
     this.fileHeights = fileHeights;
     this.member = member;
@@ -37,15 +49,7 @@ final class FeedReader implements EventStore.Reader {
 
   @Override
   public FeedBatch readBatch(long number) {
-    EventFile.Section section = readSection(number);
-    FeedBatch batch =
-        section
-            .file()
-            .findBatch(section.offsets().get((int) (number - section.previous().leafCount())));
-    if (batch == null) {
-      throw describeMissingBatch(number);
-    }
-    return batch;
+    return readFirstCopy(number, section -> section.findBatch(number));
   }
 
   /**
@@ -61,7 +65,7 @@ final class FeedReader implements EventStore.Reader {
         return known.peaks().get(Long.bitCount(index));
       }
     }
-    EventFile.Section section = readSection(endNumber - 1);
+    EventFile.Section section = readFirstCopy(endNumber - 1, found -> found);
     MerkleAccumulator accumulator = section.previous();
     List<Hash> completedNodes = new ArrayList<>();
     for (Hash leaf : section.hashes().subList(0, (int) (endNumber - accumulator.leafCount()))) {
@@ -71,22 +75,39 @@ final class FeedReader implements EventStore.Reader {
     return completedNodes.get(level);
   }
 
-  private EventFile.Section readSection(long number) {
+  /** Applies {@code read} to the sections that contain a batch, until one has an intact copy. */
+  private <T> T readFirstCopy(long number, Function<EventFile.Section, @Nullable T> read) {
+    List<Supplier<EventFile.@Nullable Section>> candidates = new ArrayList<>();
     Map.Entry<Long, EventFile.Section> known = sections.floorEntry(number);
-    if (known != null && number < known.getKey() + known.getValue().hashes().size()) {
-      return known.getValue();
+    if (known != null) {
+      candidates.add(known::getValue);
     }
-    EventFile.Section section =
-        findLastFile(number)
-            .flatMap(
-                first ->
-                    findLastGroup(
-                        EventFile.MAX_GROUPS, index -> new GroupId(first.file(), index), number))
-            .flatMap(group -> findEntry(group).map(group.file()::findSection))
-            .filter(found -> number < found.previous().leafCount() + found.hashes().size())
-            .orElseThrow(() -> describeMissingBatch(number));
-    sections.put(section.previous().leafCount(), section);
-    return section;
+    copies
+        .streamGroups(member, number)
+        .forEach(group -> candidates.add(() -> copies.findSection(group)));
+    candidates.add(() -> findSection(number));
+    for (Supplier<EventFile.@Nullable Section> candidate : candidates) {
+      EventFile.Section section = candidate.get();
+      if (section != null && section.containsBatch(number)) {
+        sections.put(section.previous().leafCount(), section);
+        T result = read.apply(section);
+        if (result != null) {
+          return result;
+        }
+      }
+    }
+    coverage.onUnreadable(member, number);
+    throw describeMissingBatch(number);
+  }
+
+  private EventFile.@Nullable Section findSection(long number) {
+    return findLastFile(number)
+        .flatMap(
+            first ->
+                findLastGroup(
+                    EventFile.MAX_GROUPS, index -> new GroupId(first.file(), index), number))
+        .flatMap(group -> findEntry(group).map(group.file()::findSection))
+        .orElse(null);
   }
 
   /**
@@ -133,13 +154,7 @@ final class FeedReader implements EventStore.Reader {
 
   private HistoryUnavailableException describeMissingBatch(long number) {
     // A reader whose position has been pruned learns from where it can continue.
-    long oldestBatch =
-        Arrays.stream(fileHeights)
-            .mapToObj(height -> new EventFile(disk, height))
-            .flatMap(file -> findEntry(new GroupId(file, 0)).stream())
-            .mapToLong(EventFile.Entry::firstBatch)
-            .findFirst()
-            .orElse(feed.leafCount());
+    long oldestBatch = Math.min(coverage.findNextBatch(member, 0), feed.leafCount());
     return HistoryUnavailableException.createForEvents(member, number, oldestBatch);
   }
 }

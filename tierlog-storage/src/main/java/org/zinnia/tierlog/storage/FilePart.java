@@ -16,7 +16,7 @@ record FilePart(String fileName, long number) {
   private static final Pattern NAME =
       Pattern.compile(
           "((?:[0-9]{1,18}-)?(?:heights|log-nodes|streams|outcomes|outcome-nodes)|relocations|gap-nodes-[0-9]+"
-              + "|index-history|segment-ends|segment-secrets|events)"
+              + "|index-history|segment-ends|segment-secrets|events|event-copies)"
               + "(?:-([1-9][0-9]{0,6}|(?<=events-)[1-9][0-9]{0,17}))?([.]index|[.]data|)");
 
   /** Returns null if {@code name} is that of another kind of file. */

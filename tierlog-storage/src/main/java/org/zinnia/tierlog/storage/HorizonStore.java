@@ -69,6 +69,7 @@ final class HorizonStore implements RetentionStore {
         disk.deleteFile(name);
       }
     }
+    events.applyHorizon(index.getHorizonHeight());
   }
 
   @Override
@@ -171,6 +172,7 @@ final class HorizonStore implements RetentionStore {
       deleteBase(horizon.getHeight());
       return false;
     }
+    events.applyHorizon(horizon.getHeight());
     damagedBaseHeight = -1;
     downloadFile.deleteDurably();
     return true;
@@ -216,6 +218,7 @@ final class HorizonStore implements RetentionStore {
   private void moveHorizon(StoredHorizon next) {
     store.syncSafetyStateCopy();
     next.writeDurably(disk);
+    events.applyHorizon(next.getHeight());
     // Execution must find the outcomes ready when it sees the new base, and reads may list a
     // dropped span until then.
     outcomes.applyHorizon(next);
@@ -281,6 +284,7 @@ final class HorizonStore implements RetentionStore {
                     files.map(PartitionedFile::getFirstPart),
                     Stream.of(
                         events.getFirstPart(horizon.getHeight()),
+                        events.pruneCopies(horizon.base().manifest().summary().logSize()),
                         IndexHistory.getFirstPart(position),
                         SegmentTable.ENDS.getPart(position),
                         SegmentTable.SECRETS.getPart(position)))

@@ -118,7 +118,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     state = scan.getState();
     startProofs = new StartProofFile(disk);
     tipCertificate = new TipCertificateFile(disk);
-    events = new EventFiles(disk);
+    events = new EventFiles(disk, state.getIndex().getHeight(), isVerificationDue);
     tailSize = scan.getTailSize();
     checkpointer = new Checkpointer(disk, state.getIndex(), scan.getPosition());
     writer = new SegmentWriter(disk, owner, options, scan.getEndStamp());
@@ -325,6 +325,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     state.getIndex().getFiles().forEach(file -> parts.add(file.createScrubPart()));
     parts.addAll(outcomes.createScrubParts());
     parts.add(horizons.createScrubPart());
+    parts.add(events.createScrubPart());
     return new Scrub(disk, parts);
   }
 
@@ -348,6 +349,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     state.getIndex().getFiles().forEach(EntryFile::checkSize);
     outcomes.checkFileSizes();
     segmentCheck.checkNextSegments(firstLocalPosition, syncedPosition);
+    events.checkFiles();
   }
 
   /** Returns how much the log has grown since the store was opened, including the replayed tail. */

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.core.message;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -16,6 +17,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
 /**
  * A message of snapshot transfer or of backfill. These belong to no epoch, and an answer proves
@@ -217,6 +220,54 @@ public sealed interface SyncMessage extends Encodable {
   /** Answers {@code request} with what it asks for, if the sender has that. */
   record BaseAnswer(BaseRequest request, @Nullable Horizon horizon, @Nullable BasePage page)
       implements SyncMessage {}
+
+  /**
+   * Asks for a member's event batches from {@code firstBatch} to {@code endBatch}, exclusive, in
+   * its feed of {@code feedSize} batches.
+   */
+  record EventsRequest(int member, long firstBatch, long endBatch, long feedSize)
+      implements Request {
+    public EventsRequest {
+      Checks.checkRange("member", member, 0, Integer.MAX_VALUE);
+      Checks.checkRange("feedSize", feedSize, 1, Limits.MAX_COUNTER);
+      Checks.checkRange("firstBatch", firstBatch, 0, feedSize - 1);
+      Checks.checkRange("endBatch", endBatch, firstBatch + 1, feedSize);
+    }
+  }
+
+  /**
+   * Answers {@code request} with a prefix of its batches.
+   *
+   * @param proof absent if there is no batch
+   * @param nextBatch the first batch from the requested one on that the sender has, or {@link
+   *     Long#MAX_VALUE}. It is the requested one also if the sender cannot prove that.
+   */
+  record Events(
+      EventsRequest request,
+      List<FeedBatch> batches,
+      @Nullable MerkleRangeProof proof,
+      long nextBatch)
+      implements SyncMessage {
+    /** Returns the batches if they are requested leaves of {@code feed}, and otherwise none. */
+    public List<FeedLeaf> verifyLeaves(MerkleAccumulator feed) {
+      List<Hash> hashes = batches.stream().map(FeedBatch::computeLeafHash).toList();
+      if (proof == null
+          || proof.first().index() != request.firstBatch()
+          || proof.last().index() >= request.endBatch()
+          || proof.first().leafCount() != feed.leafCount()
+          || proof.getLength() != batches.size()
+          || !proof.computeRoot(hashes).equals(feed.computeRoot())) {
+        return List.of();
+      }
+      List<FeedLeaf> leaves = new ArrayList<>();
+      MerkleAccumulator previous = proof.first().getPreviousAccumulator();
+      for (int index = 0; index < hashes.size(); index++) {
+        leaves.add(new FeedLeaf(previous, batches.get(index), hashes.get(index)));
+        previous = previous.appendLeaf(hashes.get(index));
+      }
+      return leaves;
+    }
+  }
 
   /** A run, and whether the sender has the batch with its bundle. */
   record OfferedRun(Run run, boolean hasBatch) {}

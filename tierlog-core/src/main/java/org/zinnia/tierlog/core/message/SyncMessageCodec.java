@@ -26,6 +26,8 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /** Encodes a {@link SyncMessage} as a type byte and then its fields in declaration order. */
 final class SyncMessageCodec {
@@ -52,6 +54,8 @@ final class SyncMessageCodec {
   private static final int ORPHANS = 19;
   private static final int BASE_REQUEST = 20;
   private static final int BASE_ANSWER = 21;
+  private static final int EVENTS_REQUEST = 22;
+  private static final int EVENTS = 23;
 
   private SyncMessageCodec() {}
 
@@ -103,6 +107,12 @@ final class SyncMessageCodec {
           writeFields(out.writeByte(BASE_ANSWER), m.request())
               .writeOptional(m.horizon())
               .writeOptional(m.page());
+      case SyncMessage.EventsRequest m -> writeFields(out.writeByte(EVENTS_REQUEST), m);
+      case SyncMessage.Events m ->
+          writeFields(out.writeByte(EVENTS), m.request())
+              .writeList(m.batches())
+              .writeOptional(m.proof())
+              .writeLong(m.nextBatch());
       case HashedBatch m -> encode(m.batch(), out);
       case BatchesEnd m -> writeFields(out.writeByte(BATCHES_END), m.request());
     }
@@ -160,6 +170,13 @@ final class SyncMessageCodec {
               readBaseRequest(in),
               in.readOptional(Horizon::decode),
               in.readOptional(BasePage::decode));
+      case EVENTS_REQUEST -> readEventsRequest(in);
+      case EVENTS ->
+          new SyncMessage.Events(
+              readEventsRequest(in),
+              in.readList(FeedProof.MAX_BATCHES, FeedBatch::decode),
+              in.readOptional(MerkleRangeProof::decode),
+              in.readLong());
       case ORPHANS_REQUEST -> new SyncMessage.OrphansRequest();
       case ORPHANS -> new SyncMessage.Orphans(in.readList(Runs.MAX_BATCHES, ProposalRef::decode));
       case CODES_REQUEST -> readCodesRequest(in);
@@ -233,5 +250,16 @@ final class SyncMessageCodec {
 
   private static Encoder writeFields(Encoder out, SyncMessage.BaseRequest request) {
     return out.writeLong(request.height()).writeLong(request.cursor());
+  }
+
+  private static SyncMessage.EventsRequest readEventsRequest(Decoder in) {
+    return new SyncMessage.EventsRequest(in.readInt(), in.readLong(), in.readLong(), in.readLong());
+  }
+
+  private static Encoder writeFields(Encoder out, SyncMessage.EventsRequest request) {
+    return out.writeInt(request.member())
+        .writeLong(request.firstBatch())
+        .writeLong(request.endBatch())
+        .writeLong(request.feedSize());
   }
 }

@@ -28,6 +28,19 @@ public interface EventStore {
     FeedBatch readBatch(long number);
   }
 
+  /** A member's batches from {@code firstBatch} to {@code endBatch}, exclusive. */
+  record BatchRange(int member, long firstBatch, long endBatch) {}
+
+  /**
+   * What the store lacks.
+   *
+   * @param ranges by ascending member and batch
+   * @param isScanDue whether the files must be read before {@code ranges} is known
+   * @param height that of the certified state up to which {@code ranges} is known
+   * @param lossCount increases whenever a batch that was stored may be missing
+   */
+  record Gaps(List<BatchRange> ranges, boolean isScanDue, long height, long lossCount) {}
+
   /** Returns a writer for the blocks above {@code height}. What it writes replaces their events. */
   Writer openWriter(long height);
 
@@ -36,4 +49,23 @@ public interface EventStore {
 
   /** Deletes the files that have only events of blocks below {@code height}. */
   void pruneBelow(long height);
+
+  /** Records the number of batches of each member in the certified state at {@code height}. */
+  void expectBatches(long height, List<Long> feedSizes);
+
+  /** Returns the certified batches above the horizon that are not stored. It reads no file. */
+  Gaps getGaps();
+
+  /** Returns the member's first stored batch from {@code number} on, or {@link Long#MAX_VALUE}. */
+  long findNextBatch(int member, long number);
+
+  /** Durably stores those of the certified {@code leaves} that are missing. */
+  void restoreBatches(List<FeedLeaf> leaves);
+
+  /**
+   * Reads one more file if {@link Gaps#isScanDue}.
+   *
+   * @throws HistoryUnavailableException if the archive cannot be read
+   */
+  void scanNextFile();
 }

@@ -25,6 +25,8 @@ public interface ReplicaStore extends BatchStore, BlockStore, SafetyStore {
 
   RetentionStore getRetention();
 
+  EventStore getEventStore();
+
   /** Returns the state that the block after {@code height} extends. */
   LogTip readTip(long height);
 

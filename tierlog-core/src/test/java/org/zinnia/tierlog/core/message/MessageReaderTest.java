@@ -60,6 +60,7 @@ import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
 
 class MessageReaderTest {
   private static final StreamId STREAM = new StreamId(1, 0);
@@ -175,6 +176,13 @@ class MessageReaderTest {
               new SyncMessage.Codes(new SyncMessage.CodesRequest(5, 2), body.getEncoding())),
           new PeerMessage.Sync(new RunBatchRequest(5, 2)),
           new PeerMessage.Sync(new SyncMessage.OrphansRequest()),
+          new PeerMessage.Sync(new SyncMessage.EventsRequest(1, 2, 3, 4)),
+          new PeerMessage.Sync(
+              new SyncMessage.Events(
+                  new SyncMessage.EventsRequest(1, 2, 3, 4),
+                  List.of(new FeedBatch(1, 2, 3, 4, Bytes.encodeUtf8("x"))),
+                  null,
+                  2)),
           new PeerMessage.Sync(new SyncMessage.Orphans(List.of(batch.getRef()))),
           new PeerMessage.Sync(new LeavesRequest(SyncMessage.LeafType.LOG, 1, 3, 8)),
           new PeerMessage.Sync(

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -99,9 +98,6 @@ class LostBlockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1028: a new disk gets no events from its peers",
-      withExceptions = HistoryUnavailableException.class)
   void keepsEventsAboveALostBlockWhenEveryDiskIsReplaced() {
     checkEventsAfterDiskReplacement(4);
   }

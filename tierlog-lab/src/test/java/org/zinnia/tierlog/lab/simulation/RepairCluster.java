@@ -42,6 +42,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
@@ -234,6 +235,21 @@ final class RepairCluster {
               leaves.leaves().stream().map(leaf -> forgeOutcomes(leaf, random)).toList(),
               leaves.proof(),
               leaves.nextOutcomesIndex());
+      case SyncMessage.Events events ->
+          new SyncMessage.Events(
+              events.request(),
+              events.batches().stream()
+                  .map(
+                      batch ->
+                          new FeedBatch(
+                              batch.member(),
+                              batch.timestampMs() + 1,
+                              batch.previousEndIndex(),
+                              batch.endIndex(),
+                              batch.encodedEvents()))
+                  .toList(),
+              events.proof(),
+              events.nextBatch());
       case SyncMessage.Codes part ->
           new SyncMessage.Codes(part.request(), forgeCodes(part.codes()));
       default -> answer;

@@ -37,7 +37,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <p>If the lowest range stalls, a {@link HorizonFetcher} finds out whether peers have pruned it.
  * If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers have
- * of the rest.
+ * of the rest. An {@link EventBackfill} runs beside all that.
  */
 public final class Backfill {
   /** Bounds the time for which a restore from the own disk holds the protocol thread. */
@@ -68,6 +68,7 @@ public final class Backfill {
   private final DeferredReads reads;
   private final PeerSweep sweep;
   private final HorizonFetcher horizonFetcher;
+  private final EventBackfill events;
 
   /** Whether the result of the sweep's last round has yet to be used. */
   private boolean isSweeping;
@@ -115,6 +116,16 @@ public final class Backfill {
     this.sweep =
         new PeerSweep(
             clock, outbox, random, epochs, store, listener, misbehavior, verifier, budget, reads);
+    this.events =
+        new EventBackfill(
+            clock,
+            epochs,
+            store,
+            listener,
+            states,
+            budget,
+            new SourceRotation(clock, outbox, random, epochs, misbehavior),
+            sweep::listPeers);
     this.retryDeadline = new Deadline(clock);
     this.horizonFetcher = new HorizonFetcher(clock, epochs, store, listener, states, sources);
   }
@@ -128,8 +139,12 @@ public final class Backfill {
     sweep.resetAnswers();
   }
 
-  /** Returns how many blocks lack their commit record, a batch or their outcomes. */
+  /** Returns how many blocks lack their commit record, a batch, their outcomes or events. */
   public long countMissingBlocks() {
+    return Math.max(countBlocksToSweep(), events.countMissingBatches());
+  }
+
+  private long countBlocksToSweep() {
     return store.getMissingBlockCount()
         + store.getSalvage().getTipLag()
         + (store.getRetention().isBaseDamaged() ? 1 : 0)
@@ -138,13 +153,21 @@ public final class Backfill {
 
   /** Returns the members that have not answered that they lack all that is missing here. */
   public List<Integer> listPossibleSources() {
-    return countMissingBlocks() == 0 ? List.of() : sweep.listPossibleSources();
+    if (countMissingBlocks() == 0) {
+      return List.of();
+    }
+    List<Integer> blockSources =
+        countBlocksToSweep() == 0 ? List.of() : sweep.listPossibleSources();
+    return sweep.listPeers().stream()
+        .filter(peer -> blockSources.contains(peer) || events.mayHaveMissingBatches(peer))
+        .toList();
   }
 
   /**
    * Sends the next request when it is due. The caller skips this while newer blocks are missing.
    */
   public void poll() {
+    events.poll();
     try {
       if (clock.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
         if (!sweep.isRunning() && !horizonFetcher.isRunning()) {
@@ -222,6 +245,8 @@ public final class Backfill {
     try {
       if (answer instanceof SyncMessage.BaseAnswer base) {
         horizonFetcher.onAnswer(sender, base);
+      } else if (answer instanceof SyncMessage.Events batches) {
+        events.onAnswer(sender, batches);
       } else if (sweep.isRunning()) {
         sweep.onAnswer(sender, answer);
       } else if (answer instanceof Blocks blocks) {

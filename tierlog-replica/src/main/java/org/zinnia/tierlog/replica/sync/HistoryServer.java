@@ -251,6 +251,7 @@ public final class HistoryServer {
               case SyncMessage.ListedBatchRequest batch ->
                   () -> sweepReader.sendListedBatch(peer, batch);
               case SyncMessage.CodesRequest codes -> () -> sweepReader.sendCodes(peer, codes);
+              case SyncMessage.EventsRequest events -> () -> sweepReader.sendEvents(peer, events);
               case SyncMessage.BaseRequest base -> () -> reader.sendBase(peer, base);
               case SyncMessage.OrphansRequest _ -> () -> sweepReader.sendOrphans(peer);
               case SyncMessage.LeavesRequest leaves -> () -> sweepReader.sendLeaves(peer, leaves);

@@ -171,7 +171,7 @@ final class PeerSweep {
         .toList();
   }
 
-  private List<Integer> listPeers() {
+  List<Integer> listPeers() {
     return epochs.getLatestEpoch().getConfiguration().listVoters().stream()
         .filter(member -> member != outbox.getLatestSelf())
         .toList();

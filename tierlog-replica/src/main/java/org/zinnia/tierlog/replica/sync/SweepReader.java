@@ -18,6 +18,7 @@ import org.zinnia.tierlog.core.message.SyncMessage.RunsRequest;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
@@ -25,16 +26,20 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
+import org.zinnia.tierlog.protocol.state.FeedBatch;
+import org.zinnia.tierlog.protocol.state.FeedProof;
 
 /**
- * Answers the requests of a {@link PeerSweep} on a read thread. Each method returns roughly how
- * many bytes it read. A failed read gives no answer, because a negative one states that the data is
- * lost.
+ * Answers the requests of a {@link PeerSweep} and an {@link EventBackfill} on a read thread. Each
+ * method returns roughly how many bytes it read. A failed read gives no answer, because a negative
+ * one states that the data is lost.
  */
 record SweepReader(ReplicaStore store, Network network) {
   private static final int OUTCOME_ANSWER_BYTES = 512 << 10;
+  private static final int EVENT_ANSWER_BYTES = 512 << 10;
   private static final int LEAF_COST_BYTES = 256;
 
   long sendRuns(int peer, RunsRequest request) {
@@ -136,7 +141,7 @@ record SweepReader(ReplicaStore store, Network network) {
     MerkleRangeProof proof = null;
     // A lost hash above the leaves may be on the paths of only the last ones.
     for (int count = leaves.size(); proof == null && count > 0; count /= 2) {
-      proof = proveLeaves(nodes, request, count);
+      proof = proveLeaves(nodes, request.firstIndex(), count, request.leafCount());
     }
     List<OutcomeLeaf> proven =
         proof == null ? List.of() : leaves.subList(0, (int) proof.getLength());
@@ -172,14 +177,59 @@ record SweepReader(ReplicaStore store, Network network) {
   }
 
   private static @Nullable MerkleRangeProof proveLeaves(
-      MerkleNodes nodes, LeavesRequest request, int count) {
+      MerkleNodes nodes, long firstIndex, int count, long leafCount) {
     try {
       return new MerkleRangeProof(
-          nodes.proveLeaf(request.firstIndex(), request.leafCount()),
-          nodes.proveLeaf(request.firstIndex() + count - 1, request.leafCount()));
+          nodes.proveLeaf(firstIndex, leafCount),
+          nodes.proveLeaf(firstIndex + count - 1, leafCount));
     } catch (HistoryUnavailableException _) {
       return null;
     }
+  }
+
+  long sendEvents(int peer, SyncMessage.EventsRequest request) {
+    EventStore events = store.getEventStore();
+    long nextBatch = events.findNextBatch(request.member(), request.firstBatch());
+    if (nextBatch != request.firstBatch()) {
+      // Until the scan ends, the files may have any batch.
+      return sendAnswer(
+          peer,
+          new SyncMessage.Events(
+              request,
+              List.of(),
+              null,
+              events.getGaps().isScanDue() ? request.firstBatch() : nextBatch));
+    }
+    EventStore.Reader reader = events.openReader(request.member(), MerkleAccumulator.EMPTY);
+    List<FeedBatch> batches = readBatches(reader, request);
+    MerkleRangeProof proof = null;
+    // A lost hash may be on the paths of only the last batches.
+    for (int count = batches.size(); proof == null && count > 0; count /= 2) {
+      proof = proveLeaves(reader, request.firstBatch(), count, request.feedSize());
+    }
+    return sendAnswer(
+            peer,
+            new SyncMessage.Events(
+                request,
+                batches.subList(0, proof == null ? 0 : (int) proof.getLength()),
+                proof,
+                nextBatch))
+        + (long) LEAF_COST_BYTES * batches.size();
+  }
+
+  private static List<FeedBatch> readBatches(
+      EventStore.Reader reader, SyncMessage.EventsRequest request) {
+    long maxCount = Math.min(FeedProof.MAX_BATCHES, request.endBatch() - request.firstBatch());
+    List<FeedBatch> batches = new ArrayList<>();
+    try {
+      for (int byteCount = 0; batches.size() < maxCount && byteCount < EVENT_ANSWER_BYTES; ) {
+        batches.add(reader.readBatch(request.firstBatch() + batches.size()));
+        byteCount += batches.getLast().encodedEvents().getLength();
+      }
+    } catch (HistoryUnavailableException _) {
+      // The answer ends before a missing batch.
+    }
+    return batches;
   }
 
   private long sendAnswer(int peer, SyncMessage answer) {

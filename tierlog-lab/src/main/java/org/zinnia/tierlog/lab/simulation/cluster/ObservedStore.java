@@ -9,6 +9,7 @@ import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BlockRuns;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.EventStore;
 import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
@@ -220,5 +221,10 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   @Override
   public RetentionStore getRetention() {
     return store.getRetention();
+  }
+
+  @Override
+  public EventStore getEventStore() {
+    return store.getEventStore();
   }
 }
