@@ -148,7 +148,8 @@ final class GenesisCommand implements Callable<Integer> {
       output.printPeriodicProgress(
           () -> "verified %d of %d descriptors".formatted(descriptors.size(), memberCount));
     }
-    ApplicationJar jar = applicationJar == null ? null : ApplicationJar.readFile(applicationJar);
+    ApplicationJar jar =
+        applicationJar == null ? null : ApplicationJar.readProposedFile(applicationJar);
     Genesis genesis =
         GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls)
             .withApplication(
@@ -157,7 +158,7 @@ final class GenesisCommand implements Callable<Integer> {
     SettlementLedger.checkSettings(
         null,
         Configuration.createFirst(genesis),
-        jar == null ? ApplicationLoader.NONE : _ -> jar.loadFactory());
+        jar == null ? ApplicationLoader.NONE : (_, version) -> jar.loadFactory(version));
     Checks.checkArgument(
         leaderRegion.isEmpty()
             || genesis.members().stream().anyMatch(member -> member.region().equals(leaderRegion)),

@@ -138,8 +138,10 @@ final class GovernanceProposeCommand implements Callable<Integer> {
         Limits.MIN_MEMBERS);
     // Proposals expire by the log's time. A jump of that time starts an epoch.
     long nowMs = Math.max(System.currentTimeMillis(), epoch.getStartCheckpoint().timestampMs());
-    ApplicationJar jar = applicationJar == null ? null : ApplicationJar.readFile(applicationJar);
-    ApplicationLoader loader = jar == null ? cluster.resolveApplications() : _ -> jar.loadFactory();
+    ApplicationJar jar =
+        applicationJar == null ? null : ApplicationJar.readProposedFile(applicationJar);
+    ApplicationLoader loader =
+        jar == null ? cluster.resolveApplications() : (_, version) -> jar.loadFactory(version);
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
@@ -224,7 +226,8 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   }
 
   private static Schema loadSchema(Configuration configuration, ApplicationLoader loader) {
-    return SettlementLedger.loadFactory(configuration.application(), loader)
+    return SettlementLedger.loadFactory(
+            configuration.application(), configuration.version(), loader)
         .createApplication(selectJarInput(configuration))
         .getSchema();
   }

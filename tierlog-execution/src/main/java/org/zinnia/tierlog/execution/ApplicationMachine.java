@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +41,7 @@ import org.zinnia.tierlog.runtime.state.StateSnapshot;
 public final class ApplicationMachine implements StateMachine {
   private static final System.Logger LOGGER = System.getLogger(ApplicationMachine.class.getName());
 
-  private final Function<ApplicationSpec, ApplicationFactory> factories;
+  private final BiFunction<ApplicationSpec, Integer, ApplicationFactory> factories;
   private Configuration configuration;
   private @Nullable ApplicationSpec override;
 
@@ -56,7 +57,7 @@ public final class ApplicationMachine implements StateMachine {
 
   /** Starts from {@code state}, to which {@code configuration} has not been applied yet. */
   public ApplicationMachine(
-      Function<ApplicationSpec, ApplicationFactory> factories,
+      BiFunction<ApplicationSpec, Integer, ApplicationFactory> factories,
       Configuration configuration,
       StateSnapshot state) {
     this.factories = factories;
@@ -116,7 +117,7 @@ public final class ApplicationMachine implements StateMachine {
     ApplicationConfiguration converted = convertConfiguration(configuration, spec);
     ApplicationRuntime started =
         new ApplicationRuntime(
-            factories.apply(spec),
+            factories.apply(spec, configuration.version()),
             converted,
             Objects.requireNonNull(idleState),
             this::logException);

@@ -93,7 +93,7 @@ class ApplicationLogTest {
         };
     ApplicationMachine machine =
         new ApplicationMachine(
-            _ -> _ -> application,
+            (_, _) -> _ -> application,
             new SigningCluster(4, 1).getEpoch().getConfiguration(),
             StateSnapshot.EMPTY);
     machine.beginBlock(1, 0, 1);

@@ -49,8 +49,11 @@ public final class SettlementLedger implements StateMachine {
   public SettlementLedger(Genesis genesis, ApplicationLoader loader) {
     this.firstConfiguration = Configuration.createFirst(genesis);
     // A factory may keep its latest configuration, so machines at different heights share none.
-    Map<Hash, ApplicationFactory> factories = new HashMap<>();
-    this.loader = jarSha256 -> factories.computeIfAbsent(jarSha256, loader::loadFactory);
+    Map<Map.Entry<Hash, Integer>, ApplicationFactory> factories = new HashMap<>();
+    this.loader =
+        (jarSha256, version) ->
+            factories.computeIfAbsent(
+                Map.entry(jarSha256, version), _ -> loader.loadFactory(jarSha256, version));
     this.machine =
         isLegacy(firstConfiguration)
             ? null
@@ -64,7 +67,7 @@ public final class SettlementLedger implements StateMachine {
    */
   public static void checkSettings(
       @Nullable Configuration current, Configuration proposed, ApplicationLoader loader) {
-    loadFactory(proposed.application(), loader)
+    loadFactory(proposed.application(), proposed.version(), loader)
         .checkConfiguration(
             current == null
                 ? null
@@ -83,9 +86,12 @@ public final class SettlementLedger implements StateMachine {
         : AccountRowsProof.encodeProof(range, state::proveRows);
   }
 
-  public static ApplicationFactory loadFactory(ApplicationSpec spec, ApplicationLoader loader) {
+  public static ApplicationFactory loadFactory(
+      ApplicationSpec spec, int protocolVersion, ApplicationLoader loader) {
     Hash jarSha256 = spec.jarSha256();
-    return jarSha256 == null ? new SettlementFactory() : loader.loadFactory(jarSha256);
+    return jarSha256 == null
+        ? new SettlementFactory()
+        : loader.loadFactory(jarSha256, protocolVersion);
   }
 
   private static boolean isLegacy(Configuration configuration) {
@@ -93,7 +99,8 @@ public final class SettlementLedger implements StateMachine {
   }
 
   private ApplicationMachine createMachine(Configuration configuration, StateSnapshot state) {
-    return new ApplicationMachine(spec -> loadFactory(spec, loader), configuration, state);
+    return new ApplicationMachine(
+        (spec, version) -> loadFactory(spec, version, loader), configuration, state);
   }
 
   private LegacyLedger getLegacy() {

@@ -28,7 +28,8 @@ final class ApplicationOptions {
   @Nullable LabApplication readApplication() throws IOException {
     return jarFile == null && settings.isEmpty()
         ? null
-        : new LabApplication(jarFile == null ? null : ApplicationJar.readFile(jarFile), settings);
+        : new LabApplication(
+            jarFile == null ? null : ApplicationJar.readProposedFile(jarFile), settings);
   }
 
   /** Returns the options as given, each after a space. */

@@ -59,7 +59,9 @@ public final class Simulation {
     cluster.setLedgerDecorator(
         _ ->
             new ApplicationMachine(
-                _ -> application, cluster.getEpoch(0).getConfiguration(), StateSnapshot.EMPTY));
+                (_, _) -> application,
+                cluster.getEpoch(0).getConfiguration(),
+                StateSnapshot.EMPTY));
   }
 
   public RunResult runScenario() {

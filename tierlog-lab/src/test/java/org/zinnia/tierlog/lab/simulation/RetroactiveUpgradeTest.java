@@ -92,7 +92,7 @@ class RetroactiveUpgradeTest {
             invariant -> !(invariant instanceof StatesAgree));
     Genesis genesis = run.cluster.getEpoch(0).getGenesis();
     run.cluster.setLedgerDecorator(
-        _ -> new SettlementLedger(genesis, hash -> _ -> new Version((int) hash.word0())));
+        _ -> new SettlementLedger(genesis, (hash, _) -> _ -> new Version((int) hash.word0())));
     run.commitBlocks(40 + (int) seed);
     Machine absent = run.getMachine(6);
     absent.killProcess();
@@ -143,7 +143,7 @@ class RetroactiveUpgradeTest {
         _ ->
             new SettlementLedger(
                 genesis,
-                hash -> _ -> new Version(hash.word0() == 101 ? lastCode.incrementAndGet() : 102)));
+                (hash, _) -> _ -> new Version(hash.word0() == 101 ? lastCode.incrementAndGet() : 102)));
     run.commitBlocks(40);
     upgradeTo(run, 101);
     run.commitBlocks(80);

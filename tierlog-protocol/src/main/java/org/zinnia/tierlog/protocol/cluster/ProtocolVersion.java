@@ -59,6 +59,11 @@ public final class ProtocolVersion {
   /** From this version on, a post or a void must name the term of its reservation. */
   public static final int RESERVATION_TERMS = 5;
 
+  /**
+   * From this version on, a jar finds its own resources and services, and a fixed set of modules.
+   */
+  public static final int JAR_ENVIRONMENT = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

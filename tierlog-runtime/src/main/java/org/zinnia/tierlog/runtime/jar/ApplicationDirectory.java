@@ -103,8 +103,8 @@ public final class ApplicationDirectory implements ApplicationLoader {
 
   /** No lock is held while the application's code runs, since that may never return. */
   @Override
-  public ApplicationFactory loadFactory(Hash jarSha256) {
-    return loadedJars.computeIfAbsent(jarSha256, this::readJar).loadFactory();
+  public ApplicationFactory loadFactory(Hash jarSha256, int protocolVersion) {
+    return loadedJars.computeIfAbsent(jarSha256, this::readJar).loadFactory(protocolVersion);
   }
 
   private ApplicationJar readJar(Hash jarSha256) {

@@ -9,11 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -21,6 +26,9 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public final class ApplicationJar {
   /** The limit on the file, and on its uncompressed entries together. */
   private static final int MAX_BYTES = 64 << 20;
+
+  /** Selects the entries of a multi-release jar, so that a later JDK runs the same ones. */
+  private static final int JAVA_RELEASE = 25;
 
   private static final String SERVICE_ENTRY =
       "META-INF/services/" + ApplicationFactory.class.getName();
@@ -51,13 +59,38 @@ public final class ApplicationJar {
   }
 
   /**
+   * Like {@link #readFile}, for a jar that members have not signed yet.
+   *
+   * @throws IllegalArgumentException if it names a locale or a charset that only some runtimes have
+   */
+  public static ApplicationJar readProposedFile(Path file) throws IOException {
+    ApplicationJar jar = readFile(file);
+    for (var entry : new TreeMap<>(jar.readEntries(ProtocolVersion.LATEST)).entrySet()) {
+      if (entry.getKey().endsWith(".class") && !entry.getKey().startsWith("META-INF/")) {
+        try {
+          RuntimeDataScanner.checkClass(entry.getValue());
+        } catch (IllegalArgumentException e) {
+          throw new IllegalArgumentException(
+              "application jar %s: %s: %s".formatted(file, entry.getKey(), e.getMessage()), e);
+        }
+      }
+    }
+    return jar;
+  }
+
+  /** Loads the factory as a replica does under the latest protocol version. */
+  public ApplicationFactory loadFactory() {
+    return loadFactory(ProtocolVersion.LATEST);
+  }
+
+  /**
    * Instantiates the jar's factory in a new class loader. This runs the application's code.
    *
    * @throws IllegalArgumentException if the jar does not provide exactly one factory that loads
    */
-  public ApplicationFactory loadFactory() {
+  public ApplicationFactory loadFactory(int protocolVersion) {
     try {
-      Map<String, byte[]> entries = readEntries();
+      Map<String, byte[]> entries = readEntries(protocolVersion);
       List<String> classNames =
           new String(entries.getOrDefault(SERVICE_ENTRY, new byte[0]), StandardCharsets.UTF_8)
               .lines()
@@ -70,11 +103,8 @@ public final class ApplicationJar {
           file,
           classNames.size(),
           SERVICE_ENTRY);
-      return new JarClassLoader(entries)
-          .loadClass(classNames.getFirst())
-          .asSubclass(ApplicationFactory.class)
-          .getConstructor()
-          .newInstance();
+      return new ContextLoaderFactory(
+          new JarClassLoader(entries, protocolVersion), classNames.getFirst());
     } catch (IOException | ReflectiveOperationException | ClassCastException | LinkageError e) {
       throw new IllegalArgumentException(
           "application jar %s does not load: %s"
@@ -83,7 +113,7 @@ public final class ApplicationJar {
     }
   }
 
-  private Map<String, byte[]> readEntries() throws IOException {
+  private Map<String, byte[]> readEntries(int protocolVersion) throws IOException {
     Map<String, byte[]> entries = new HashMap<>();
     int remainingBytes = MAX_BYTES;
     try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(content))) {
@@ -101,6 +131,24 @@ public final class ApplicationJar {
             file);
       }
     }
+    if (protocolVersion >= ProtocolVersion.JAR_ENVIRONMENT && isMultiRelease(entries)) {
+      for (int release = 9; release <= JAVA_RELEASE; release++) {
+        String prefix = "META-INF/versions/" + release + "/";
+        for (String name : List.copyOf(entries.keySet())) {
+          if (name.startsWith(prefix)) {
+            entries.put(name.substring(prefix.length()), entries.get(name));
+          }
+        }
+      }
+    }
     return entries;
+  }
+
+  private static boolean isMultiRelease(Map<String, byte[]> entries) throws IOException {
+    byte[] manifest = entries.getOrDefault(JarFile.MANIFEST_NAME, new byte[0]);
+    return Boolean.parseBoolean(
+        new Manifest(new ByteArrayInputStream(manifest))
+            .getMainAttributes()
+            .getValue(Attributes.Name.MULTI_RELEASE));
   }
 }

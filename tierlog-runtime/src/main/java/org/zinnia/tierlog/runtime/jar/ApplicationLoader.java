@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public interface ApplicationLoader {
   /** For a cluster that runs only the built-in ledger. */
   ApplicationLoader NONE =
-      jarSha256 -> {
+      (jarSha256, _) -> {
         throw new IllegalArgumentException("no application jar has SHA-256 " + jarSha256.toHex());
       };
 
@@ -17,5 +17,5 @@ public interface ApplicationLoader {
    *
    * @throws IllegalArgumentException if the jar is missing or does not load
    */
-  ApplicationFactory loadFactory(Hash jarSha256);
+  ApplicationFactory loadFactory(Hash jarSha256, int protocolVersion);
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.runtime.jar.RuntimeDataScanner;
 
 /**
  * Lists what class files use that can differ between replicas. It is a check for an author's
@@ -105,9 +106,12 @@ public final class DeterminismScanner {
       }
       for (MethodModel method : model.methods()) {
         String methodName = className + "." + method.methodName().stringValue();
-        method.code().stream()
-            .flatMap(CodeModel::elementStream)
-            .flatMap(DeterminismScanner::findCauses)
+        Stream.concat(
+                method.code().stream()
+                    .flatMap(CodeModel::elementStream)
+                    .flatMap(DeterminismScanner::findCauses),
+                RuntimeDataScanner.scanMethod(method).stream()
+                    .map(RuntimeDataScanner.Finding::description))
             .distinct()
             .forEach(cause -> findings.add(methodName + " " + cause));
       }

@@ -1,80 +1,219 @@
 package org.zinnia.tierlog.runtime.jar;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UnsupportedEncodingException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.NumberFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.ServiceLoader;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
+import org.zinnia.tierlog.runtime.testkit.DeterminismScanner;
 
 /** A jar must see the same classes and resources in the test kit, a replica and an audit. */
 class JarEnvironmentTest {
-  private ApplicationFactory factory;
+  private static final int FOUND = 0;
+  private static final int ABSENT = 1;
+  private static final Map<String, String> ENTRIES =
+      Map.of(
+          "META-INF/services/" + ApplicationFactory.class.getName(),
+          LoaderProbe.class.getName(),
+          "META-INF/MANIFEST.MF",
+          "Manifest-Version: 1.0\nMulti-Release: true\n",
+          "texts.properties",
+          "key=value",
+          "a 100%#.txt",
+          "1",
+          "versioned.txt",
+          "0",
+          "META-INF/versions/21/versioned.txt",
+          "1",
+          "META-INF/versions/26/versioned.txt",
+          "0");
 
-  @BeforeEach
-  void loadJar(@TempDir Path directory) throws IOException {
+  @TempDir private Path directory;
+
+  private Path writeJar(Class<?> type) throws IOException {
     Path file = directory.resolve("probe.jar");
-    String className = LoaderProbe.class.getName();
+    String entryName = type.getName().replace('.', '/') + ".class";
     try (ZipOutputStream jar = new ZipOutputStream(Files.newOutputStream(file));
-        InputStream classFile = LoaderProbe.class.getResourceAsStream("LoaderProbe.class")) {
-      jar.putNextEntry(new ZipEntry(className.replace('.', '/') + ".class"));
+        InputStream classFile = type.getResourceAsStream("/" + entryName)) {
+      jar.putNextEntry(new ZipEntry(entryName));
       classFile.transferTo(jar);
-      jar.putNextEntry(new ZipEntry("META-INF/services/" + ApplicationFactory.class.getName()));
-      jar.write(className.getBytes(StandardCharsets.UTF_8));
+      for (var entry : ENTRIES.entrySet()) {
+        jar.putNextEntry(new ZipEntry(entry.getKey()));
+        jar.write(entry.getValue().getBytes(StandardCharsets.UTF_8));
+      }
     }
-    factory = ApplicationJar.readFile(file).loadFactory();
+    return file;
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1004: the jar's class loader finds no resource by URL",
-      withExceptions = AssertionError.class)
-  void jarFindsItsOwnServiceProviders() {
-    assertThat(ServiceLoader.load(ApplicationFactory.class, factory.getClass().getClassLoader()))
-        .hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1004: the context class loader is the host's",
-      withExceptions = AssertionError.class)
-  void serviceLookUpsOfTheJdkDoNotSeeTheHostsLibraries() {
-    ApplicationConfiguration configuration =
-        new ApplicationConfiguration(
-            List.of(new MemberInfo("bank", true, List.of(), Map.of())), Map.of());
+  private int runProbe(int protocolVersion, String instruction) throws IOException {
     ApplicationRuntime runtime =
-        new ApplicationRuntime(factory, configuration, StateSnapshot.EMPTY, (_, _) -> {});
+        new ApplicationRuntime(
+            ApplicationJar.readFile(writeJar(LoaderProbe.class)).loadFactory(protocolVersion),
+            new ApplicationConfiguration(
+                List.of(new MemberInfo("bank", true, List.of(), Map.of())), Map.of()),
+            StateSnapshot.EMPTY,
+            (_, _) -> {});
+    return runtime.executeRun(0, 0, List.of(Bytes.encodeUtf8(instruction)))[0];
+  }
 
-    assertThat(runtime.executeRun(0, 0, List.of(Bytes.parseHex("00")))).containsExactly(0);
+  /** Bug 1004. Version 4 is frozen, so its history must still find none of these. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "own-service org.zinnia.tierlog.application.ApplicationFactory",
+        "service org.zinnia.tierlog.application.ApplicationFactory",
+        "bundle texts",
+        "resource /a 100%#.txt",
+        "resource /versioned.txt"
+      })
+  void jarFindsItsOwnResourcesFromVersion5On(String instruction) throws IOException {
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, instruction)).isEqualTo(FOUND);
+    assertThat(runProbe(ProtocolVersion.APPLICATIONS, instruction)).isNotEqualTo(FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "context-resource org/junit/jupiter/api/Test.class",
+        "class com.sun.source.tree.Tree",
+        "class javax.smartcardio.Card"
+      })
+  void jarSeesNeitherTheHostsLibrariesNorOptionalModulesFromVersion5On(String instruction)
+      throws IOException {
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, instruction)).isEqualTo(ABSENT);
+    assertThat(runProbe(ProtocolVersion.APPLICATIONS, instruction)).isEqualTo(FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {ProtocolVersion.APPLICATIONS, ProtocolVersion.JAR_ENVIRONMENT})
+  void serviceLookUpsDoNotDependOnTheCallingThread(int protocolVersion) throws IOException {
+    Files.createFile(directory.resolve("host.txt"));
+    Thread thread = Thread.currentThread();
+    ClassLoader previous = thread.getContextClassLoader();
+    try (URLClassLoader host = new URLClassLoader(new URL[] {directory.toUri().toURL()})) {
+      thread.setContextClassLoader(host);
+
+      assertThat(runProbe(protocolVersion, "context-resource host.txt")).isEqualTo(ABSENT);
+      assertThat(thread.getContextClassLoader()).isSameAs(host);
+    } finally {
+      thread.setContextClassLoader(previous);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/opt/lib/woodstox-core-7.3.0.jar, true",
+    "jar:file:/opt/lib/woodstox-core-7.3.0.jar!/META-INF/services/javax.xml.stream.XMLInputFactory, true",
+    "/opt/jetty-home/lib/gson-2.14.0.jar, false"
+  })
+  void version4HidesOnlyTheGatewaysLibraries(String location, boolean isHidden) {
+    assertThat(ReplicaLibraries.isInGatewayLibrary(location)).isEqualTo(isHidden);
+  }
+
+  @Test
+  void tarballHasEveryModuleThatAJarSees() throws IOException {
+    assertThat(readTarballModules()).contains("java.se").containsAll(JarClassLoader.JDK_MODULES);
+  }
+
+  private static List<String> readTarballModules() throws IOException {
+    return Files.readAllLines(Path.of("../packaging/build-tarball.sh")).stream()
+        .filter(line -> line.startsWith("readonly MODULES="))
+        .flatMap(line -> List.of(line.split("[=,]", -1)).stream())
+        .toList();
+  }
+
+  static final class LocaleField {
+    Object createFormat() {
+      return NumberFormat.getInstance(Locale.GERMANY);
+    }
+  }
+
+  static final class LocaleByName {
+    Object createLocale() {
+      return Locale.of("en", "IN");
+    }
+  }
+
+  static final class CharsetByName {
+    @SuppressWarnings("JdkObsolete")
+    String decodeText(byte[] bytes) throws UnsupportedEncodingException {
+      return new String(bytes, "IBM1141");
+    }
+  }
+
+  static final class PortableNames {
+    Object listValues() {
+      return List.of(
+          Locale.ROOT, Locale.US, Locale.forLanguageTag("en"), Charset.forName("utf-16"));
+    }
+  }
+
+  static final class ComputedName {
+    Object findCharset(String name) {
+      return Charset.forName(name);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {LocaleField.class, LocaleByName.class, CharsetByName.class})
+  void optionalLocalesAndCharsetsAreRefusedBeforeSigning(Class<?> type) throws IOException {
+    Path jar = writeJar(type);
+
+    assertThat(DeterminismScanner.scanClasses(jar)).singleElement().asString().contains("runtime");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ApplicationJar.readProposedFile(jar))
+        .withMessageContainingAll(type.getSimpleName(), "not every Java runtime has");
+  }
+
+  @Test
+  void standardLocalesAndCharsetsAreAccepted() throws IOException {
+    Path jar = writeJar(PortableNames.class);
+
+    assertThat(DeterminismScanner.scanClasses(jar)).isEmpty();
+    assertThat(ApplicationJar.readProposedFile(jar).getHash())
+        .isEqualTo(ApplicationJar.readFile(jar).getHash());
+  }
+
+  @Test
+  void scannerReportsAComputedName() throws IOException {
+    assertThat(DeterminismScanner.scanClasses(writeJar(ComputedName.class)))
+        .singleElement()
+        .asString()
+        .contains("computed name");
   }
 
   @Test
   @ExpectedToFail(
-      value = "Bug 1004: the tarball's runtime lacks modules that the test kit has",
+      value = "Bug 1004: a charset that an instruction names exists on only some runtimes",
       withExceptions = AssertionError.class)
-  void tarballHasTheLocalesAndCharsetsOfTheTestKit() throws IOException {
-    String modules =
-        Files.readAllLines(Path.of("../packaging/build-tarball.sh")).stream()
-            .filter(line -> line.startsWith("readonly MODULES="))
-            .findAny()
-            .orElseThrow();
-
-    assertThat(modules).contains("jdk.localedata", "jdk.charsets");
+  void aCharsetThatAnInstructionNamesIsTheSameOnTheTarball() throws IOException {
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, "charset IBM1141"))
+        .isEqualTo(readTarballModules().contains("jdk.charsets") ? FOUND : ABSENT);
   }
 }

@@ -13,16 +13,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.zinnia.tierlog.runtime.jar.ReplicaLibraries;
 
 /**
  * Prepares the jars of an installation or a lab, so that a replica does not repeat that work at
  * each start. See journal/fast-start.md.
  */
 public final class ReplicaJars {
-  /** A service look-up opens every jar, and the JVM keeps each one's directory in the heap. */
-  private static final Pattern GATEWAY_LIBRARY =
-      Pattern.compile("(pw-iso20022|pw-swift-core|rocksdbjni|jetty|jaxb|woodstox)-.*\\.jar");
-
   /** The ahead-of-time cache omits the classes of a signed jar. */
   private static final Pattern SIGNATURE_ENTRY = Pattern.compile("META-INF/[^/]+\\.(SF|RSA|DSA)");
 
@@ -41,13 +38,16 @@ public final class ReplicaJars {
     }
   }
 
-  /** Returns this JVM's class path, without the large libraries that only a gateway uses. */
+  /**
+   * Returns this JVM's class path, without the large libraries that only a gateway uses. A service
+   * look-up opens every jar, and the JVM keeps each one's directory in the heap.
+   */
   public static List<Path> listClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
         .filter(entry -> !entry.isEmpty())
         .map(Path::of)
         .filter(Files::exists)
-        .filter(entry -> !GATEWAY_LIBRARY.matcher(entry.getFileName().toString()).matches())
+        .filter(entry -> !ReplicaLibraries.isInGatewayLibrary(entry.toString()))
         .toList();
   }
 

@@ -1,0 +1,124 @@
+package org.zinnia.tierlog.runtime.jar;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.nio.charset.Charset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.zinnia.tierlog.protocol.Checks;
+
+/**
+ * Finds the use of locales and charsets that only some Java runtimes have. The tarball's lacks
+ * them, and a JDK's locale data change with its version.
+ */
+public final class RuntimeDataScanner {
+  /** {@code isConstant} is false if the code computes the name, which may be a portable one. */
+  public record Finding(String description, boolean isConstant) {}
+
+  /** {@code signature} matches a method whose last parameter is a name. */
+  private record Lookup(String kind, Pattern signature, Predicate<String> isPortable) {}
+
+  private static final Predicate<String> IS_PORTABLE_LOCALE =
+      Pattern.compile("(?i)|ROOT|und|ENGLISH|en|US|en-US").asMatchPredicate();
+
+  private static final List<Lookup> LOOKUPS =
+      List.of(
+          new Lookup(
+              "locale",
+              Pattern.compile(
+                  "java/util/Locale(\\.(<init>|of|forLanguageTag)|\\$Builder\\.setLanguage\\w*)\\(.*"),
+              IS_PORTABLE_LOCALE),
+          new Lookup(
+              "charset",
+              Pattern.compile(
+                  "(java/nio/charset/Charset\\.(forName|isSupported)\\("
+                      + "|java/lang/String\\.(getBytes\\(|<init>\\(\\[B(II)?)"
+                      + "|java/io/ByteArrayOutputStream\\.toString\\("
+                      + "|java/(io/(InputStreamReader|OutputStreamWriter|PrintStream)|util/Scanner)"
+                      + "\\.<init>\\(L[^;]+;Z?)Ljava/lang/String;\\).*"),
+              RuntimeDataScanner::isStandardCharset));
+
+  private RuntimeDataScanner() {}
+
+  private static boolean isStandardCharset(String name) {
+    // The fallback is returned for an unknown name.
+    Charset charset = Charset.forName(name, null);
+    return charset != null && charset.name().matches("US-ASCII|ISO-8859-1|UTF-(8|16|32)([BL]E)?");
+  }
+
+  /** Throws {@link IllegalArgumentException} for a constant name, or an invalid class file. */
+  static void checkClass(byte[] classFile) {
+    for (MethodModel method : ClassFile.of().parse(classFile).methods()) {
+      for (Finding finding : scanMethod(method)) {
+        Checks.checkArgument(
+            !finding.isConstant(),
+            "%s %s, so replicas could compute different outcomes",
+            method.methodName().stringValue(),
+            finding.description());
+      }
+    }
+  }
+
+  public static List<Finding> scanMethod(MethodModel method) {
+    List<Finding> findings = new ArrayList<>();
+    List<String> constants = new ArrayList<>();
+    for (var element : method.code().stream().flatMap(CodeModel::elementStream).toList()) {
+      if (element instanceof ConstantInstruction constant
+          && constant.constantValue() instanceof String text) {
+        constants.add(text);
+      } else if (element instanceof Instruction instruction) {
+        scanInstruction(instruction, constants, findings);
+        constants.clear();
+      }
+    }
+    return findings;
+  }
+
+  /** {@code constants} are the strings that were loaded right before {@code instruction}. */
+  private static void scanInstruction(
+      Instruction instruction, List<String> constants, List<Finding> findings) {
+    if (instruction instanceof FieldInstruction field
+        && field.owner().asInternalName().equals("java/util/Locale")
+        && !IS_PORTABLE_LOCALE.test(field.name().stringValue())) {
+      findings.add(describeConstant("locale", field.name().stringValue()));
+    } else if (instruction instanceof InvokeInstruction call) {
+      MemberRefEntry target = call.method();
+      String name = target.owner().asInternalName() + "." + target.name().stringValue();
+      for (Lookup lookup : LOOKUPS) {
+        if (!lookup.signature().matcher(name + target.type().stringValue()).matches()) {
+          continue;
+        }
+        int nameCount =
+            (int)
+                call.typeSymbol().parameterList().stream()
+                    .filter(type -> type.descriptorString().equals("Ljava/lang/String;"))
+                    .count();
+        if (constants.size() < nameCount) {
+          findings.add(
+              new Finding(
+                  "calls %s with a computed name, and Java runtimes differ in their %ss"
+                      .formatted(name, lookup.kind()),
+                  false));
+        } else {
+          constants.subList(constants.size() - nameCount, constants.size()).stream()
+              .filter(lookup.isPortable().negate())
+              .findFirst()
+              .ifPresent(constant -> findings.add(describeConstant(lookup.kind(), constant)));
+        }
+      }
+    }
+  }
+
+  private static Finding describeConstant(String kind, String name) {
+    return new Finding(
+        "uses the %s %s, which not every Java runtime has".formatted(kind, name), true);
+  }
+}
