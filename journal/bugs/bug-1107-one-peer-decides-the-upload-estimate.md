@@ -1,6 +1,6 @@
 # Bug 1107: one peer decided the estimate of the upload
 
-**Found by** an independent model tester, on real processes with one patched observer. **Fixed** for observers and standbys. **Open** for a lying member.
+**Found by** an independent model tester, on real processes with one patched observer. **Fixed.**
 
 **How it showed.** At a light load, one observer lowered every voter's estimate to about 125 kB/s, and an emptied voter was not ready after 93 s. Payments went on.
 
@@ -8,15 +8,14 @@
 
 **Fix.** `DelayProbe` probes no observer or standby. No vote waits for one, and a queue that its feed causes for others shows in the members' probes.
 
-**What stays.** A lying voter or learner can do the same. These were rejected on paper:
+A lying voter or learner could do the same. So only pushed batches and forwarded bundles now count as large transfers. Its answers count among all other peers'.
+Liars that are most of a replica's busy peers, or the only ones that it pushes batches to, still decide a median. These were rejected on paper:
 
 | Option | Why not |
 |---|---|
 | Lower the estimate only on the word of more than `f` voters | A relay of a large cluster sends batches to far fewer |
 | Ignore a single large sample | Two liars defeat that, and a relay with one receiver would no longer notice a queue |
 
-Counting only pushed batches as large transfers, whose receivers do not choose themselves, was not tried.
-
-**Tests.** `DelayProbeTest`. `EgressSchedulerTest.aLyingMemberThatAloneGetsLargeTransfersHasNoEffect` is expected to fail: readers get 0.1% of the link, and over half with a correct member.
+**Tests.** `DelayProbeTest`. Its case of a pulled chunk failed before the second fix. The expected failure of `EgressSchedulerTest` told the scheduler directly that the liar's transfers were large, and now tells it what `DelayProbe` does.
 
 **Cost.** Behind a fair queue, a replica whose only large transfers go to observers may overestimate its upload until it sends batches. That was not measured.

@@ -143,7 +143,8 @@ class RetroactiveUpgradeTest {
         _ ->
             new SettlementLedger(
                 genesis,
-                (hash, _) -> _ -> new Version(hash.word0() == 101 ? lastCode.incrementAndGet() : 102)));
+                (hash, _) ->
+                    _ -> new Version(hash.word0() == 101 ? lastCode.incrementAndGet() : 102)));
     run.commitBlocks(40);
     upgradeTo(run, 101);
     run.commitBlocks(80);

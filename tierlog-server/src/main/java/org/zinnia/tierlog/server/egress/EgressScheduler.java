@@ -154,7 +154,7 @@ public final class EgressScheduler {
   /**
    * Takes the answer to a probe.
    *
-   * @param isLarge whether the probe followed a large transfer on its connection
+   * @param isLarge whether the probe followed a large pushed transfer on its connection
    * @param excessDelayNs its queue delay, minus the result of {@link #registerProbe}
    */
   public synchronized void onDelaySample(

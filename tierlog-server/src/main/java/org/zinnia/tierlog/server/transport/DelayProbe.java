@@ -79,7 +79,8 @@ final class DelayProbe {
     }
     long nowNs = System.nanoTime();
     long queuedBytes = queues.getQueuedBytes(peer);
-    boolean isLarge = queuedBytes >= LARGE_TRANSFER_BYTES;
+    // By asking for data, one peer could become the only one with large transfers.
+    boolean isLarge = queues.getPushedBytes(peer) >= LARGE_TRANSFER_BYTES;
     // Otherwise the small frames of a link could take all of its probes.
     boolean awaitsLargeTransfer = !isLarge && nowNs - largeProbedNs < BASELINE_INTERVAL_NS;
     if (queuedBytes <= Frame.PREFIX_BYTES + FRAME_BYTES
@@ -136,7 +137,7 @@ final class DelayProbe {
 
   private void enqueueFrame(int kind, long valueNs) {
     queues.enqueueFrame(
-        Frame.create(DelayProbe.class, List.of(encodeFrame(kind, valueNs))), List.of(peer));
+        Frame.create(DelayProbe.class, List.of(encodeFrame(kind, valueNs)), false), List.of(peer));
   }
 
   private static Bytes encodeFrame(int kind, long valueNs) {

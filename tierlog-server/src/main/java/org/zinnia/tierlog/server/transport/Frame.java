@@ -13,15 +13,21 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param type the key for {@link TrafficCounters}
  * @param parts the bytes in order; a batch body is referenced, not copied
+ * @param isPushed whether it carries instructions that its recipient has not asked for
  */
-record Frame(Class<?> type, List<Bytes> parts, int length) {
+record Frame(Class<?> type, List<Bytes> parts, int length, boolean isPushed) {
   static final int PREFIX_BYTES = Integer.BYTES;
 
   static Frame encodeMessage(PeerMessage message) {
-    return create(TrafficCounters.getType(message), PeerMessageCodec.encodeParts(message));
+    boolean isPushed =
+        message instanceof PeerMessage.BundleForward
+            || message instanceof PeerMessage.PushedChunk
+            || (message instanceof PeerMessage.BatchDelivery batch && !batch.pulled());
+    return create(
+        TrafficCounters.getType(message), PeerMessageCodec.encodeParts(message), isPushed);
   }
 
-  static Frame create(Class<?> type, List<Bytes> content) {
+  static Frame create(Class<?> type, List<Bytes> content, boolean isPushed) {
     List<Bytes> parts = new ArrayList<>(content);
     int messageBytes = 0;
     for (Bytes part : parts) {
@@ -29,7 +35,7 @@ record Frame(Class<?> type, List<Bytes> parts, int length) {
     }
 
     parts.addFirst(new Encoder(PREFIX_BYTES).writeInt(messageBytes).toBytes());
-    return new Frame(type, parts, PREFIX_BYTES + messageBytes);
+    return new Frame(type, parts, PREFIX_BYTES + messageBytes, isPushed);
   }
 
   /**

@@ -45,6 +45,7 @@ final class SendQueues {
   private static final class PeerQueue {
     final ArrayDeque<Entry> entries = new ArrayDeque<>(0);
     long frameBytes;
+    long pushedBytes;
 
     /** How much of the first frame the current connection has taken. */
     int headOffset;
@@ -78,6 +79,7 @@ final class SendQueues {
           || queue.getCostBytes() + entry.getCostBytes() <= bounds.peerBytes()) {
         queue.entries.add(entry);
         queue.frameBytes += frame.length();
+        queue.pushedBytes += frame.isPushed() ? frame.length() : 0;
         entry.queueCount++;
       } else {
         counters.countMessage(Direction.DROPPED, frame.type(), frame.length());
@@ -139,6 +141,11 @@ final class SendQueues {
     return queue.frameBytes - queue.headOffset;
   }
 
+  /** Returns the length of the queued frames for which {@link Frame#isPushed} holds. */
+  synchronized long getPushedBytes(int peer) {
+    return queues.get(peer).pushedBytes;
+  }
+
   synchronized boolean hasFrames(int peer) {
     return !queues.get(peer).entries.isEmpty();
   }
@@ -161,6 +168,7 @@ final class SendQueues {
   private void removeHead(PeerQueue queue, Direction direction) {
     Entry entry = queue.entries.removeFirst();
     queue.frameBytes -= entry.frame.length();
+    queue.pushedBytes -= entry.frame.isPushed() ? entry.frame.length() : 0;
     queue.headOffset = 0;
     if (--entry.queueCount == 0) {
       totalBytes -= entry.getCostBytes();

@@ -51,7 +51,7 @@ class SendQueuesTest {
   @Test
   void restartsAPartlyTakenFrameForANewConnection() {
     List<Bytes> parts = List.of(Bytes.parseHex("0102"), Bytes.EMPTY, Bytes.parseHex("030405"));
-    queues.enqueueFrame(new Frame(Object.class, parts, 5), List.of(1));
+    queues.enqueueFrame(new Frame(Object.class, parts, 5, false), List.of(1));
     assertThat(takeChunk(1, 3).toHex()).isEqualTo("010203");
     assertThat(queues.isAtFrameBoundary(1)).isFalse();
 
@@ -62,7 +62,7 @@ class SendQueuesTest {
   }
 
   private static Frame createFrame(int length) {
-    return new Frame(Object.class, List.of(Bytes.wrap(new byte[length])), length);
+    return new Frame(Object.class, List.of(Bytes.wrap(new byte[length])), length, false);
   }
 
   private Bytes takeChunk(int peer, int maxBytes) {
