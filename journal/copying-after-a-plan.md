@@ -25,5 +25,4 @@ Copying after the plan needed four further changes:
 **Cost.** The last copy of a log is not duplicated while the members sign. A recovery takes the copy's time after the plan instead of before it.
 Three tests relied on the early copy (`SupersededDiskTest`, `ReplacedProcessTest`, `DiskLossTest`). They keep their faults, and now check the same logs after the plan or the absent member's return.
 
-**Still open (102).** If the members take the plan's block from a liar, it can supply its snapshot and nothing above. No view starts from a snapshot's block, so the replicas that installed it must be restored or emptied again.
-Forbidding snapshots under a plan would close that, but would make every recovery replay the whole history.
+A liar could still supply its snapshot and nothing above. [Bug 102](bugs/bug-102-survivor-overrides-plan.md) has the later fix.

@@ -1,11 +1,13 @@
 # Bug 102: a replica that returned after a recovery plan moved the others to the discarded log
 
-**Mostly fixed in 0.4.0:** a plan [names the certificates that it gives up](bug-333-plan-ignores-offline-replica.md). "Still open" below describes 0.3.0.
+**Fixed,** mostly in 0.4.0: a plan [names the certificates that it gives up](bug-333-plan-ignores-offline-replica.md). "Still open" below describes 0.3.0.
 
 **Replicas now [copy nothing before a plan](../copying-after-a-plan.md),** so a liar that the plan ignores can no longer feed them blocks or boundaries.
 
-**What remains** halts the log, and loses nothing. A liar that a plan names as its source supplies only a snapshot. The replicas that install it must be restored or emptied before the next plan.
-`DiscardedLogTest.aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot` is expected to fail.
+**The last case** halted the log: a liar that a plan named as its source supplied only a snapshot, from whose block no view can start. Under a plan, `PlanBaseDownload` now holds a snapshot in memory until its source has also supplied the next committed blocks
+with their batches, up to one that carries the certificate of a block at or above it. The block that certifies the state always does. Forbidding snapshots under a plan was rejected, since a pruned or damaged source has nothing else.
+The tests are `DiscardedLogTest.aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot`, which was an expected failure, and `.aSnapshotIsNotInstalledUnderAPlanWithoutACertifiedBlockAboveIt`.
+It costs a few round trips, not measured. By reading: if damage cuts the only source's log off within the few blocks between its snapshot and that block, the snapshot is of no use, and the others must be able to replay.
 
 **Found by** an independent model tester, on `fff5327`.
 

@@ -8,7 +8,7 @@
 
 **A second cause.** The damaged replica exited when the plan's term began, with the only copy of whatever its peers had yet to backfill. It now defers that check, and only serves, until it has sent no snapshot or batch for two minutes. Two wrong guesses: a timeout of 30 s after a batch was too short, since a backfill first stalls at the lost block. And peers ignored every answer that ran into the discarded blocks, so answers now end before them.
 
-**Not fixed.** A source that is restarted, or is cut off for those two minutes, still exits before its history is copied. Its directory then has the only copy. The commands do not name the lost block below the first index at risk; `/readyz` counts it.
+**Later.** [Bug 1117](bug-1117-damaged-source-exits-early.md) replaced that timeout. The commands do not name the lost block below the first index at risk; `/readyz` counts it.
 
 **Test.** `DamagedSourceTest`.
 

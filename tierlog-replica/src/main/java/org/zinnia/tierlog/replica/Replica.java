@@ -24,6 +24,7 @@ import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.SafetySync;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.DiskMonitor;
 import org.zinnia.tierlog.core.service.DiskTrust;
@@ -61,6 +62,7 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.NodeIdentity;
+import org.zinnia.tierlog.replica.sync.PlanBaseDownload;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 
 /**
@@ -100,6 +102,8 @@ public final class Replica {
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
   private final TermGuard terms;
+  private final DeferredExit deferredExit;
+  private final PlanBaseDownload planBase;
   private final StartRegistry startRegistry;
   private final EarlyMessages earlyMessages = new EarlyMessages();
   private final InboundFilter inboundFilter;
@@ -183,6 +187,9 @@ public final class Replica {
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, diskTrust::drawNonce);
     this.terms =
         new TermGuard(tierServices, epochs, store, listener, promotionRequester::isOwnPromotion);
+    this.deferredExit = new DeferredExit(clock, epochs, outbox);
+    this.planBase =
+        new PlanBaseDownload(clock, outbox, epochs, sync.getSnapshotFetcher()::replaceSource);
     this.startRegistry =
         new StartRegistry(keys, epochs, store, syncQueue, outbox, clock, diskTrust);
 
@@ -400,19 +407,31 @@ public final class Replica {
     if (NodeIds.isObserver(identity.getLatestId())) {
       runtime.demoteToFollower();
     }
-    if (!isTermCheckDeferred() && terms.followLatestTerm(runtime.getTopLayer())) {
-      sync.getSnapshotFetcher().cancelTransfer(getEpoch());
-      sync.getFollower().cancelDownloads();
-    }
+    runLogCheck(
+        () -> {
+          if (terms.followLatestTerm(runtime.getTopLayer())) {
+            sync.getSnapshotFetcher().cancelTransfer(getEpoch());
+            sync.getFollower().cancelDownloads();
+            planBase.cancelTransfer();
+          }
+        });
   }
 
   /**
-   * A replica exits once it finds that a plan has discarded its damaged blocks. It may have the
-   * only copy of the history below them, so it first lets its peers copy that, and does nothing
-   * else.
+   * Runs a search for discarded blocks. Voters backfill only from voters, so no other must wait.
    */
-  private boolean isTermCheckDeferred() {
-    return isRestoringTip && terms.hasUncheckedTerm() && sync.getServer().isSupplyingBackfill();
+  private void runLogCheck(Runnable check) {
+    if (deferredExit.isPending()) {
+      return;
+    }
+    try {
+      check.run();
+    } catch (DiscardedLogException e) {
+      if (!identity.isVoter()) {
+        throw e;
+      }
+      deferredExit.deferFailure(e);
+    }
   }
 
   private void applyRecoveryPlan() {
@@ -459,7 +478,8 @@ public final class Replica {
     do {
       clock.beginPoll();
       followLatestEpoch();
-      terms.getOwnLogCheck().poll();
+      runLogCheck(terms.getOwnLogCheck()::poll);
+      deferredExit.poll();
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
         sync.pollServers();
@@ -473,6 +493,7 @@ public final class Replica {
       for (Envelope local = outbox.takeLoopback(); local != null; local = outbox.takeLoopback()) {
         dispatch(local);
       }
+      pollPlanBase();
       followKnownBoundary();
       governance.poll();
       if (!runtime.isVoter() && !sync.getFollower().isNearTip()) {
@@ -591,10 +612,11 @@ public final class Replica {
   }
 
   /**
-   * A halted replica only serves history: it has been removed, or its epoch needs a later build.
+   * A halted replica only serves history: it has been removed, its epoch needs a later build, or a
+   * plan has discarded some of its blocks.
    */
   private boolean isHalted() {
-    return identity.isRemoved() || !isEpochSupported();
+    return identity.isRemoved() || !isEpochSupported() || deferredExit.isPending();
   }
 
   private boolean isEpochSupported() {
@@ -647,12 +669,50 @@ public final class Replica {
   private void onSyncMessage(int sender, SyncMessage message) {
     boolean isIgnored =
         terms.getFilter().isDiscarded(message)
-            || (isTermCheckDeferred() && !(message instanceof SyncMessage.Request));
-    CertifiedSnapshot snapshot = isIgnored ? null : sync.onMessage(sender, message, runtime);
-    if (snapshot != null && terms.isGivenUp(snapshot, runtime)) {
+            || (deferredExit.isPending() && !(message instanceof SyncMessage.Request));
+    CertifiedSnapshot snapshot =
+        isIgnored || planBase.acceptMessage(sender, message)
+            ? null
+            : sync.onMessage(sender, message, runtime);
+    if (snapshot == null) {
+      return;
+    }
+    if (terms.isGivenUp(snapshot, runtime)) {
       sync.getSnapshotFetcher().replaceSource();
-    } else if (snapshot != null) {
+    } else if (needsPlanBase(snapshot)) {
+      planBase.startTransfer(sender, snapshot, getEpoch());
+    } else {
       installSnapshot(snapshot);
+    }
+  }
+
+  /** The epoch after a boundary starts from its genesis certificate. */
+  private boolean needsPlanBase(CertifiedSnapshot snapshot) {
+    return !isRestoringTip
+        && runtime.isVoter()
+        && terms.getLease().needsPlanBase()
+        && !snapshot.block().getBlock().checkpoint().isBoundary();
+  }
+
+  private void pollPlanBase() {
+    planBase.poll(getEpoch().getNumber(), store.getCommittedHeight());
+    PlanBaseDownload.Result result = planBase.takeResult();
+    if (result == null || terms.isGivenUp(result.snapshot(), runtime)) {
+      return;
+    }
+    installSnapshot(result.snapshot());
+    if (runtime.isVoter()) {
+      for (SyncMessage.OrderedBatch batch : result.batches()) {
+        Proposal proposal = batch.proposal();
+        runtime
+            .getDissemination()
+            .restoreBatch(
+                new StoredBatch(
+                    proposal.getEngine().lane(),
+                    proposal.getRef(),
+                    store.appendBatch(proposal, batch.body())));
+      }
+      runtime.getTopLayer().onMessage(result.source(), result.blocks());
     }
   }
 
@@ -755,10 +815,10 @@ public final class Replica {
         && !sync.isAnswerOfSource(envelope)) {
       return;
     }
-    if (isRestoringTip
+    if ((isRestoringTip || deferredExit.isPending())
         && !(envelope.message() instanceof PeerMessage.Sync
             || envelope.message() instanceof PeerMessage.DiskCheck)) {
-      if (envelope.message() instanceof PeerMessage.Scoped message) {
+      if (isRestoringTip && envelope.message() instanceof PeerMessage.Scoped message) {
         sync.getServer().serveIntactPrefix(envelope.sender(), message);
       }
       return;
@@ -803,6 +863,15 @@ public final class Replica {
         terms.getLease().onNotice(sender, notice);
       }
       case PeerMessage.PlanNotice notice -> terms.getLease().onPlanNotice(sender, notice);
+      case PeerMessage.ReleaseNotice notice -> deferredExit.onNotice(sender, notice);
+      case PeerMessage.ReleaseQuery query -> {
+        if (!isRestoringTip
+            && !isHalted()
+            && getEpoch().getTerm().number() >= query.term()
+            && !sync.getBackfill().listPossibleSources().contains(sender)) {
+          outbox.send(sender, new PeerMessage.ReleaseNotice(query.term()));
+        }
+      }
       case PeerMessage.TermQuery query -> terms.getExchange().sendBoundaries(sender, query.epoch());
     }
   }

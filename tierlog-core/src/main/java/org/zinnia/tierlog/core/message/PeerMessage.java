@@ -558,6 +558,12 @@ public sealed interface PeerMessage extends Encodable {
    */
   record PlanNotice(long term) implements DiskCheck {}
 
+  /** Asks whether the receiver may still need history from a replica that {@code term} stops. */
+  record ReleaseQuery(long term) implements DiskCheck {}
+
+  /** The sender has the log of {@code term}, and all of it that the receiver can supply. */
+  record ReleaseNotice(long term) implements DiskCheck {}
+
   /** Asks for a {@link TermNotice} whose boundaries start at {@code epoch}. */
   record TermQuery(long epoch) implements DiskCheck {
     public TermQuery {

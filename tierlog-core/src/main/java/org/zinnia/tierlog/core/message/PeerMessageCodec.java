@@ -80,6 +80,8 @@ public final class PeerMessageCodec {
   private static final int TERM_NOTICE = 33;
   private static final int TERM_QUERY = 34;
   private static final int PLAN_NOTICE = 70;
+  private static final int RELEASE_QUERY = 114;
+  private static final int RELEASE_NOTICE = 115;
 
   private static final int START_NOTICE = 45;
   private static final int NEXT_SEED = 52;
@@ -190,6 +192,8 @@ public final class PeerMessageCodec {
               .writeLong(m.firstResumedEpoch())
               .writeList(m.boundaries());
       case PeerMessage.PlanNotice m -> out.writeByte(PLAN_NOTICE).writeLong(m.term());
+      case PeerMessage.ReleaseQuery m -> out.writeByte(RELEASE_QUERY).writeLong(m.term());
+      case PeerMessage.ReleaseNotice m -> out.writeByte(RELEASE_NOTICE).writeLong(m.term());
       case PeerMessage.TermQuery m -> out.writeByte(TERM_QUERY).writeLong(m.epoch());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
@@ -279,6 +283,8 @@ public final class PeerMessageCodec {
               in.readLong(),
               in.readList(PeerMessage.TermNotice.MAX_BOUNDARIES, OrderCertificate::decode));
       case PLAN_NOTICE -> new PeerMessage.PlanNotice(in.readLong());
+      case RELEASE_QUERY -> new PeerMessage.ReleaseQuery(in.readLong());
+      case RELEASE_NOTICE -> new PeerMessage.ReleaseNotice(in.readLong());
       case TERM_QUERY -> new PeerMessage.TermQuery(in.readLong());
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->

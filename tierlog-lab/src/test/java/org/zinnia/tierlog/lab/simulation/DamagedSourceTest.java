@@ -7,9 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.Limits;
@@ -45,11 +43,26 @@ class DamagedSourceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1117: a restarted source exits before its history is copied",
-      withExceptions = HistoryUnavailableException.class)
   void aPlanKeepsThemIfTheSourceRestartsDuringTheBackfill() {
     checkPlan(BACKFILL_BYTES_PER_SECOND, () -> runUntilSourceExits(/* isSourceRestarted= */ true));
+  }
+
+  /** Bug 1117. */
+  @Test
+  void aPlanKeepsThemIfTheSourceIsCutOffForFiveMinutes() {
+    checkPlan(
+        BACKFILL_BYTES_PER_SECOND,
+        () -> {
+          cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
+          Runnable healPartition = Fixtures.partition(cluster, List.of(survivor));
+          assertThatThrownBy(
+                  () -> {
+                    cluster.getScheduler().runFor(300_000);
+                    healPartition.run();
+                    cluster.getScheduler().runFor(600_000);
+                  })
+              .isInstanceOf(DiscardedLogException.class);
+        });
   }
 
   private void runUntilSourceExits(boolean isSourceRestarted) {

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -264,13 +263,29 @@ class DiscardedLogTest {
     assertThat(second.statement().getHeight()).isGreaterThanOrEqualTo(copiedHeight);
   }
 
+  /** Bug 102. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 102: no view can start from the block of a snapshot",
-      withExceptions = IllegalArgumentException.class)
   void aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot() {
     startClusterWithWithholdingLiar(
         message -> message instanceof PeerMessage.BlockResponse || isUncommittedBlock(message),
+        true);
+    failPlanOfLyingSource(0);
+
+    submitPlan(operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER));
+  }
+
+  /** Bug 102. */
+  @ParameterizedTest(name = "withholdsBlocks={0}")
+  @ValueSource(booleans = {true, false})
+  void aSnapshotIsNotInstalledUnderAPlanWithoutACertifiedBlockAboveIt(boolean withholdsBlocks) {
+    startClusterWithWithholdingLiar(
+        message ->
+            message instanceof PeerMessage.BlockResponse
+                || isUncommittedBlock(message)
+                || (message instanceof PeerMessage.Sync(SyncMessage answer)
+                    && (withholdsBlocks
+                        ? answer instanceof SyncMessage.Blocks
+                        : answer instanceof SyncMessage.OrderedBatch)),
         true);
     failPlanOfLyingSource(0);
 

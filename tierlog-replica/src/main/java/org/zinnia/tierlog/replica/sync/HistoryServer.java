@@ -1,11 +1,9 @@
 package org.zinnia.tierlog.replica.sync;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
@@ -45,8 +43,6 @@ public final class HistoryServer {
   /** A requester that is at most this far behind is voting, or about to. */
   private static final int RECENT_BLOCKS = 16;
 
-  private static final int MIN_BACKFILL_TIMEOUT_MS = 120_000;
-
   private static final int MAX_RUNNING_RECENT_READS = 16;
 
   /**
@@ -67,8 +63,6 @@ public final class HistoryServer {
   private final ReadQueue observerReads;
   private final LogRateMeter logRate;
   private final StepClock clock;
-  private final AtomicBoolean hasSentHistory = new AtomicBoolean();
-  private final Deadline backfillTimeout;
 
   public HistoryServer(
       IntSupplier self,
@@ -85,25 +79,15 @@ public final class HistoryServer {
     this.epochs = epochs;
     this.store = store;
     this.network = network;
-    Network observed =
-        (peers, message) -> {
-          if (message instanceof PeerMessage.Sync(SyncMessage answer)
-              && (answer instanceof SyncMessage.OrderedBatch
-                  || answer instanceof SyncMessage.StateRange)) {
-            hasSentHistory.set(true);
-          }
-          network.multicast(peers, message);
-        };
-    this.reader = new HistoryReader(store, observed, epochs);
+    this.reader = new HistoryReader(store, network, epochs);
     this.prefixReader =
         new IntactPrefixReader(
             store, network, reader, epochs, tips, () -> getOfferedStateHeight(states));
-    this.sweepReader = new SweepReader(store, observed);
-    this.snapshots = new SnapshotSource(clock, epochs, store, observed, states, options);
+    this.sweepReader = new SweepReader(store, network);
+    this.snapshots = new SnapshotSource(clock, epochs, store, network, states, options);
 
     int timeoutMs = 2 * parameters.blockTimeoutMs();
     this.clock = clock;
-    this.backfillTimeout = new Deadline(clock);
     this.logRate = new LogRateMeter(clock.getNowMs());
     this.recentReads =
         new ReadQueue(
@@ -264,19 +248,7 @@ public final class HistoryServer {
     logRate.onOrdered(block.runs().stream().mapToLong(StoredRun::length).sum(), clock.getNowMs());
   }
 
-  /** Returns whether a peer has recently taken a snapshot, or a batch for its backfill. */
-  public boolean isSupplyingBackfill() {
-    return !backfillTimeout.hasExpired();
-  }
-
   public void poll() {
-    if (hasSentHistory.getAndSet(false)) {
-      // At a lost block, a backfill asks every member several times before it goes on.
-      Epoch epoch = epochs.getLatestEpoch();
-      backfillTimeout.restart(
-          MIN_BACKFILL_TIMEOUT_MS
-              + 8L * epoch.getValidators().getSize() * epoch.getParameters().roundTripMs());
-    }
     recentReads.poll();
     bulkReads.poll();
     observerReads.poll();

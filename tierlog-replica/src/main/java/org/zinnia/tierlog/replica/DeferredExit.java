@@ -1,0 +1,72 @@
+package org.zinnia.tierlog.replica;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+
+/**
+ * Delays the exit of a voter whose last blocks a recovery plan has discarded. It may have the only
+ * copy of the history below them, so it serves that until more than f voters report that they need
+ * nothing more from it. Silence proves nothing, so no timeout ends the wait.
+ */
+final class DeferredExit {
+  private static final System.Logger LOGGER = System.getLogger(DeferredExit.class.getName());
+
+  private final EpochChain epochs;
+  private final Outbox outbox;
+  private final Deadline nextQuery;
+  private final Set<Integer> releasingPeers = new HashSet<>();
+  private @Nullable DiscardedLogException cause;
+
+  DeferredExit(StepClock clock, EpochChain epochs, Outbox outbox) {
+    this.epochs = epochs;
+    this.outbox = outbox;
+    this.nextQuery = new Deadline(clock);
+  }
+
+  /** Returns whether the replica must do nothing but serve. */
+  boolean isPending() {
+    return cause != null;
+  }
+
+  void deferFailure(DiscardedLogException failure) {
+    cause = failure;
+    LOGGER.log(
+        System.Logger.Level.WARNING,
+        "a recovery plan has discarded this replica's last blocks; it exits once its peers have copied its history. Keep its data directory until then");
+  }
+
+  void onNotice(int sender, PeerMessage.ReleaseNotice notice) {
+    if (isPending() && notice.term() == epochs.getLatestTerm()) {
+      releasingPeers.add(sender);
+    }
+  }
+
+  /** Throws the deferred {@link DiscardedLogException} once a correct voter has the history. */
+  void poll() {
+    if (cause == null) {
+      return;
+    }
+    Epoch epoch = epochs.getLatestEpoch();
+    List<Integer> voters = epoch.getValidators().getMembers();
+    if (voters.stream().filter(releasingPeers::contains).count()
+        > Quorums.getFaultTolerance(voters.size())) {
+      throw cause;
+    }
+    if (nextQuery.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
+      outbox.multicast(
+          voters.stream()
+              .filter(voter -> voter != outbox.getLatestSelf() && !releasingPeers.contains(voter))
+              .toList(),
+          new PeerMessage.ReleaseQuery(epoch.getTerm().number()));
+    }
+  }
+}
