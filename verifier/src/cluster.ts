@@ -17,7 +17,7 @@ import {
 
 const FIRST_VERSION_WITH_LEARNERS = 4;
 const MIN_COMMITTEE_SIZE = 4;
-const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3 };
+const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3, carried: 4 };
 const MAX_MEMBERS = 1000;
 
 const INT32_PARAMETERS = [
@@ -57,6 +57,8 @@ export interface Genesis {
     governance_key?: { public_key: string; possession_proof: string };
   }[];
 }
+
+type NextEpoch = ReturnType<typeof readNextEpoch>;
 
 interface Member {
   region: string;
@@ -197,19 +199,32 @@ const readPromotion = (decoder: Decoder) => ({
   signature: decoder.readFixed(64),
 });
 
-export function readNextEpoch(decoder: Decoder) {
-  const seed = decoder.readHash();
-  const doubleSigners = decoder.readList(decoder.readInt32);
-  const kind = decoder.readByte();
+function readChange(decoder: Decoder, kind: number) {
   check(kind <= CHANGE_KINDS.memberRecords, `a configuration change has the unknown kind ${kind}`);
   return {
-    seed,
-    doubleSigners,
     record: kind === CHANGE_KINDS.record ? readRecord(decoder) : undefined,
     promotion: kind === CHANGE_KINDS.promotion ? readPromotion(decoder) : undefined,
     memberRecords: kind === CHANGE_KINDS.memberRecords ? decoder.readList(readMemberRecord) : [],
   };
 }
+
+export function readNextEpoch(decoder: Decoder) {
+  const seed = decoder.readHash();
+  const doubleSigners = decoder.readList(decoder.readInt32);
+  const kind = decoder.readByte();
+  const changes =
+    kind === CHANGE_KINDS.carried
+      ? decoder.readList(() => readChange(decoder, decoder.readByte()))
+      : [readChange(decoder, kind)];
+  return { seed, doubleSigners, changes };
+}
+
+/** Returns a copy of a boundary's checkpoint for each of its changes, with that one's application. */
+export const listApplications = <T extends { nextEpoch?: NextEpoch | undefined }>(checkpoint: T) =>
+  (checkpoint.nextEpoch?.changes ?? []).map(({ record }) => ({
+    ...checkpoint,
+    application: record?.application,
+  }));
 
 /** The record that activates learners adds voters if the others are too few for its committees. */
 function addsLearners(epoch: Epoch, record: ReturnType<typeof readRecord> | undefined): boolean {
@@ -226,7 +241,11 @@ function addsLearners(epoch: Epoch, record: ReturnType<typeof readRecord> | unde
 }
 
 /** `next` must come from a verified boundary, whose quorum has checked its change. */
-export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEpoch>): Epoch {
+export function createNextEpoch(epoch: Epoch, next: NextEpoch): Epoch {
+  return { ...next.changes.reduce(applyChange, epoch), number: epoch.number + 1n, seed: next.seed };
+}
+
+function applyChange(epoch: Epoch, next: ReturnType<typeof readChange>): Epoch {
   const protocolVersion = next.record?.protocolVersion ?? epoch.protocolVersion;
   const members = new Map(epoch.members);
   const learners = new Map(epoch.learners);
@@ -272,9 +291,7 @@ export function createNextEpoch(epoch: Epoch, next: ReturnType<typeof readNextEp
     learners.delete(id);
   }
   return {
-    clusterId: epoch.clusterId,
-    number: epoch.number + 1n,
-    seed: next.seed,
+    ...epoch,
     committeeCount: next.record?.committeeCount ?? epoch.committeeCount,
     protocolVersion,
     members: new Map([...members].sort(([first], [second]) => first - second)),

@@ -2,7 +2,13 @@
 
 import { findFirstJarIndex, isLedgerIndex, isLedgerState } from "./application.js";
 import { readOrderCertificate, verifyOrder } from "./certificate.js";
-import { createFirstEpoch, createNextEpoch, type Epoch, type Genesis } from "./cluster.js";
+import {
+  createFirstEpoch,
+  createNextEpoch,
+  type Epoch,
+  type Genesis,
+  listApplications,
+} from "./cluster.js";
 import { check, Decoder } from "./encoding.js";
 import { verifyEntries } from "./entries.js";
 import { type Cursor, EVENT_TYPES, formatCursor, parseCursor, verifyEvents } from "./events.js";
@@ -135,10 +141,7 @@ export class FeedVerifier {
     const nextCursor = formatCursor(omitted?.cursor ?? proven.nextCursor);
     check(page.next_cursor === nextCursor, `the proof shows the next cursor ${nextCursor}`);
 
-    const boundaries = this.#boundaries.map((boundary) => ({
-      ...boundary.checkpoint,
-      application: boundary.checkpoint.nextEpoch?.record?.application,
-    }));
+    const boundaries = this.#boundaries.flatMap(({ checkpoint }) => listApplications(checkpoint));
     const { application } = this.#genesis;
     const jarIndex = findFirstJarIndex(application, boundaries, cursor.firstIndex);
     const isOfLedger = (index: bigint) =>

@@ -10,7 +10,7 @@ import {
   verifyOrder,
   verifySaved,
 } from "./certificate.js";
-import { createFirstEpoch, createNextEpoch, type Genesis } from "./cluster.js";
+import { createFirstEpoch, createNextEpoch, type Genesis, listApplications } from "./cluster.js";
 import { check, computeSha256, Decoder, parseHex } from "./encoding.js";
 import { readOutcomeProof, verifyOutcome } from "./outcome.js";
 import { readInstructionProof, verifyInstruction } from "./proof.js";
@@ -66,10 +66,11 @@ function followEpochs(genesis: Genesis, boundaries: string[], number: bigint) {
 
 /** The receipt's index, and its boundaries up to epoch `number`, must have been verified. */
 function isLedgerReceipt(genesis: Genesis, receipt: Receipt, number: bigint) {
-  const boundaries = receipt.epoch_boundaries.slice(0, Number(number)).map((encoded) => {
-    const { checkpoint } = Decoder.decodeHex(encoded, readOrderCertificate);
-    return { ...checkpoint, application: checkpoint.nextEpoch?.record?.application };
-  });
+  const boundaries = receipt.epoch_boundaries
+    .slice(0, Number(number))
+    .flatMap((encoded) =>
+      listApplications(Decoder.decodeHex(encoded, readOrderCertificate).checkpoint),
+    );
   return isLedgerIndex(genesis.application, boundaries, receipt.index);
 }
 

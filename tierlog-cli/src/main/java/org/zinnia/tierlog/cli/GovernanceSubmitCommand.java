@@ -58,14 +58,13 @@ final class GovernanceSubmitCommand extends QuorumSubmitCommand {
   /** The signers have approved a change of the configuration that the file's boundaries lead to. */
   private void checkEarlierRecords(ProposalFile content, EpochChain epochs) {
     for (Bytes boundary : content.boundaries()) {
-      GovernanceRecord record =
-          Decoder.decodeAll(boundary, OrderCertificate::decode).checkpoint().getGovernanceRecord();
-      if (record != null) {
+      for (GovernanceProposal earlier :
+          Decoder.decodeAll(boundary, OrderCertificate::decode).checkpoint().listProposals()) {
         Checks.checkArgument(
-            epochs.findGovernanceBoundary(record.proposal()) != null,
+            epochs.findGovernanceBoundary(earlier) != null,
             "proposal file %s follows a configuration %d that a recovery plan has discarded: propose it again",
             proposalFile,
-            record.proposal().configurationNumber());
+            earlier.configurationNumber());
       }
     }
   }

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.governance.LossConsent;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -44,6 +45,8 @@ final class LossConsentOptions {
       description =
           "Give up the certified blocks that no replica of the plan holds, up to this height.")
   long maxDiscardedHeight;
+
+  @Mixin KnownChangeOptions changes = new KnownChangeOptions();
 
   LossConsent createConsent() {
     Checks.checkRange("--give-up-height", maxDiscardedHeight, 0, Limits.MAX_COUNTER);

@@ -3,6 +3,8 @@ package org.zinnia.tierlog.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -54,10 +56,12 @@ final class RecoveryCommand {
   }
 
   /**
-   * Reads a plan, and rejects one whose certificate is not of {@code epoch}, that is postdated, or
-   * that gives up other data than {@code loss} names.
+   * Reads a plan, and rejects one whose certificate is not of the latest epoch, that is postdated,
+   * or that gives up other data than {@code loss} names.
    */
-  static CheckedPlan readPlan(Path file, Epoch epoch, LossConsentOptions loss) throws IOException {
+  static CheckedPlan readPlan(Path file, EpochChain epochs, LossConsentOptions loss)
+      throws IOException {
+    Epoch epoch = epochs.getLatestEpoch();
     RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
     Checks.checkArgument(
         content.clusterId().equals(epoch.getClusterId()),
@@ -94,6 +98,11 @@ final class RecoveryCommand {
     plan.checkTerm(Instant.now());
     RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
     loss.checkFirstIndex(summary);
+    loss.changes.checkPlan(
+        plan,
+        epochs,
+        Objects.requireNonNullElse(content.discardedBoundaries(), List.of()),
+        summary.keptUntilMs());
     return new CheckedPlan(plan, summary);
   }
 }

@@ -41,7 +41,10 @@ final class RecoveryProposeCommand implements Callable<Integer> {
       RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
 
       RecoveryPlanner planner = replicas.createPlanner(output);
-      RecoveryPlan plan = planner.draftPlan(loss.createConsent(), Instant.now());
+      RecoveryPlan draft = planner.draftPlan(loss.createConsent(), Instant.now());
+      KnownChangeOptions.KnownChanges known =
+          loss.changes.fetchChanges(context.getEpochs().copyUntil(epoch.getNumber()));
+      RecoveryPlan plan = draft.withChanges(known.carried());
       OrderCertificate lastCommit = planner.findLastCommit(plan).orElse(null);
       RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
       loss.checkFirstIndex(summary);
@@ -51,7 +54,8 @@ final class RecoveryProposeCommand implements Callable<Integer> {
               epoch.getClusterId(),
               plan.toBytes(),
               lastCommit == null ? null : lastCommit.toBytes(),
-              replicas.listFollowerBoundaries()));
+              replicas.listFollowerBoundaries(),
+              known.boundaries()));
       output.printResult(summary, summary::formatText);
     }
     return ExitCodes.SUCCESS;

@@ -29,7 +29,9 @@ final class RecoveryShowCommand implements Callable<Integer> {
       Epoch epoch =
           RecoveryCommand.fetchEpoch(planFile, context.getEpochs(), client.epochOptions, loss);
       RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
-      RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epoch, loss);
+      RecoveryCommand.CheckedPlan checked =
+          RecoveryCommand.readPlan(
+              planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss);
       replicas.createPlanner(output).checkPlan(checked.plan());
       RecoverySummary summary = checked.summary();
       output.printResult(summary, summary::formatText);

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -24,13 +25,9 @@ final class RecoverySignCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Epoch epoch =
-        RecoveryCommand.fetchEpoch(
-            planFile,
-            EpochOptions.createChain(signer.cluster.readGenesis()),
-            signer.epochOptions,
-            loss);
-    RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epoch, loss);
+    EpochChain epochs = EpochOptions.createChain(signer.cluster.readGenesis());
+    Epoch epoch = RecoveryCommand.fetchEpoch(planFile, epochs, signer.epochOptions, loss);
+    RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epochs, loss);
     RecoverySummary summary = checked.summary();
     signer.writeSignature(
         epoch, Member::voteKey, epoch.getValidators().createMessage(checked.plan()));

@@ -40,7 +40,10 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
       RecoveryCertificate certificate =
           assembleCertificate(
-              epoch.getValidators(), RecoveryCommand.readPlan(planFile, epoch, loss).plan());
+              epoch.getValidators(),
+              RecoveryCommand.readPlan(
+                      planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss)
+                  .plan());
       replicas.createPlanner(output).checkPlan(certificate.statement());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
       replicas.checkLogCommits();

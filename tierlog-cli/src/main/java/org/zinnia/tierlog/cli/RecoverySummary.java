@@ -33,7 +33,8 @@ record RecoverySummary(
     long firstIndexAtRisk,
     long keptTerm,
     long keptUntilMs,
-    boolean mayLoseInstructions) {
+    boolean mayLoseInstructions,
+    List<String> carriedChanges) {
   /** Takes a commit that the plan keeps, or null for the boundary before {@code epoch}. */
   static RecoverySummary create(
       RecoveryPlan plan, @Nullable OrderCertificate lastCommit, Epoch epoch) {
@@ -54,7 +55,8 @@ record RecoverySummary(
         kept.logSize(),
         epoch.getTerm().number(),
         kept.timestampMs(),
-        plan.mayLoseInstructions(validators));
+        plan.mayLoseInstructions(validators),
+        KnownChangeOptions.describeChanges(plan.listChanges(), epoch));
   }
 
   /** An earlier plan may have given the lower indexes to other instructions. */
@@ -81,6 +83,7 @@ record RecoverySummary(
         It resumes epoch %d from block %d, and assumes that no later block was committed.
         %s
         At risk are %s.
+        It carries these later changes of the configuration, and gives up any others: %s.
         If it is wrong, the later instructions are lost, their indexes are used again, and a replica that holds them stops.
         """
         .formatted(
@@ -92,6 +95,7 @@ record RecoverySummary(
             epoch,
             height,
             evidence,
-            describeRisk());
+            describeRisk(),
+            carriedChanges.isEmpty() ? "none" : String.join(", ", carriedChanges));
   }
 }

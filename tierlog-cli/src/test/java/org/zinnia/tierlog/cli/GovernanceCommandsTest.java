@@ -209,10 +209,8 @@ class GovernanceCommandsTest {
         .assertSuccess();
   }
 
+  /** Bug 1121. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1121: a starting replica does not read the boundaries offered to its peers",
-      withExceptions = AssertionError.class)
   void anEmptiedFounderWithRotatedKeysStartsWhileOnlyALaterMemberHasTheLog() throws Exception {
     cluster.generateKeys(4);
     cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
@@ -277,7 +275,7 @@ class GovernanceCommandsTest {
     waitForHeight(1, discardedHeight + 2);
     swapDataDirectories(others);
     Path plan = directory.resolve("plan.json");
-    String loss = "--ignore-member 0 --give-up-from-index 0 ";
+    String loss = "--ignore-member 0 --give-up-from-index 0 --give-up-changes 1 ";
     runRecovery("propose", 1, "client", loss + "--out " + plan).assertSuccess();
     String files = plan.toString();
     for (int member : others) {

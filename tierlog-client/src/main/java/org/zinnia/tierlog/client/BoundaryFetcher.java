@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
@@ -209,17 +210,51 @@ public final class BoundaryFetcher {
 
   /**
    * Returns how many current members report that they have committed the latest boundary of {@code
-   * epochs}.
+   * epochs}, or have shown that by a vote in the next one. That one may have replaced their TLS
+   * certificates, in a format that this build cannot decode.
    */
   public static long countBoundaryHolders(EpochChain epochs) {
     Epoch latest = epochs.getLatestEpoch();
     Epoch ended = epochs.getEpoch(latest.getNumber() - 1);
-    return latest.getConfiguration().listVoters().stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                MAX_CONCURRENT_CALLS, id -> hasBoundary(latest.getMember(id), ended)))
-        .filter(Boolean::booleanValue)
-        .count();
+    long answerCount =
+        latest.getConfiguration().listVoters().stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_CALLS, id -> hasBoundary(latest.getMember(id), ended)))
+            .filter(Boolean::booleanValue)
+            .count();
+    int quorum = latest.getValidators().getQuorum();
+    if (answerCount >= quorum) {
+      return answerCount;
+    }
+    return shuffleAddresses(latest.getConfiguration(), Set.of()).stream()
+            .limit(MAX_SOURCES)
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_SOURCES, address -> hasQuorumCertificate(address, latest)))
+            .toList()
+            .contains(true)
+        ? quorum
+        : answerCount;
+  }
+
+  private static boolean hasQuorumCertificate(Address address, Epoch epoch) {
+    if (!address.hasUriHost()) {
+      return false;
+    }
+    ManagedChannel channel = openChannel(address, _ -> true);
+    try {
+      QuorumCertificate certificate =
+          WireBytes.decodeField(
+              requestBoundaries(channel, epoch).getFirstQuorumCertificate(),
+              QuorumCertificate::decode);
+      // An epoch's genesis certificate is valid without any signature.
+      return certificate.isCommit() && epoch.getValidators().verifyCertificate(certificate);
+    } catch (StatusRuntimeException | DecodeException _) {
+      return false;
+    } finally {
+      channel.shutdownNow();
+    }
   }
 
   private static boolean hasBoundary(Member member, Epoch ended) {

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.StatusRuntimeException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
@@ -56,6 +58,11 @@ public final class BoundaryOffers {
 
   /** Returns the latest configuration of {@code epochs} and of the offers that its voters hold. */
   public static Configuration fetchOfferedConfiguration(EpochChain epochs) {
+    return fetchOffers(epochs).getLatestEpoch().getConfiguration();
+  }
+
+  /** Returns a copy of {@code epochs}, extended by the offers that its voters hold. */
+  public static EpochChain fetchOffers(EpochChain epochs) {
     EpochChain offered = epochs.copy();
     Configuration configuration = offered.getLatestEpoch().getConfiguration();
     callMembers(
@@ -68,12 +75,51 @@ public final class BoundaryOffers {
             offered.addBoundaries(callReplica(channel, known, List.of()));
           } while (offered.getLatestEpoch().getNumber() > known.getNumber());
         });
-    return offered.getLatestEpoch().getConfiguration();
+    return offered;
+  }
+
+  /**
+   * Returns a replaceable chain with the latest boundaries that any replica knows of, whether or
+   * not a disk still has their blocks: those of {@code epochs}, of offers, and of the files that
+   * replicas keep outside their data directories.
+   */
+  public static EpochChain fetchRetainedBoundaries(EpochChain epochs) {
+    EpochChain known = EpochChain.createReplaceable(epochs.getEpoch(0));
+    known.adoptIfLater(epochs);
+    known.adoptIfLater(fetchOffers(epochs));
+    Set<Address> asked = new HashSet<>();
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    while (true) {
+      Configuration listing = configuration;
+      callMembers(
+          listing,
+          listing.listNodes().stream()
+              .filter(node -> asked.add(listing.getMember(node).clientAddress()))
+              .toList(),
+          channel -> {
+            BoundaryDownload download = new BoundaryDownload(known);
+            GetBoundariesResponse response;
+            do {
+              response =
+                  BoundaryFetcher.createStub(channel, known.getLatestEpoch())
+                      .getBoundaries(
+                          download.createRequest().toBuilder().setIsAboutRetained(true).build());
+            } while (download.addResponse(response));
+          });
+      configuration = known.getLatestEpoch().getConfiguration();
+      if (configuration.equals(listing)) {
+        return known;
+      }
+    }
   }
 
   /** Encodes the boundaries from that of {@code firstEpoch} on that fit in one message. */
   public static List<ByteString> encodePage(EpochChain epochs, long firstEpoch) {
-    List<OrderCertificate> boundaries = epochs.getBoundaries(epochs.getLatestEpoch().getNumber());
+    return encodePage(epochs.getBoundaries(epochs.getLatestEpoch().getNumber()), firstEpoch);
+  }
+
+  /** Does the same for {@code boundaries}, which start with that of epoch 0. */
+  public static List<ByteString> encodePage(List<OrderCertificate> boundaries, long firstEpoch) {
     List<ByteString> page = new ArrayList<>();
     long byteCount = 0;
     for (long number = firstEpoch;

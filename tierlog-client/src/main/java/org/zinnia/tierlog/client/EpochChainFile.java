@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -79,15 +80,7 @@ public final class EpochChainFile {
       return receipt;
     }
     if (boundaries.size() < epoch && Files.exists(path)) {
-      // Closing this descriptor would release the file lock of another instance in this process.
-      synchronized (APPEND_LOCK) {
-        SmallFiles.readText(path, "epoch chain", MAX_FILE_BYTES)
-            .lines()
-            .filter(line -> !line.isBlank())
-            .limit(epoch)
-            .skip(boundaries.size())
-            .forEachOrdered(this::addBoundary);
-      }
+      readLines(epoch);
     }
     Checks.checkArgument(
         boundaries.size() >= epoch,
@@ -97,6 +90,42 @@ public final class EpochChainFile {
         path,
         Files.exists(path) ? "has " + boundaries.size() : "does not exist");
     return receipt.withBoundaries(boundaries.subList(0, (int) epoch));
+  }
+
+  /**
+   * Returns all boundaries of a chain file, unverified.
+   *
+   * @throws IllegalArgumentException if it is malformed
+   */
+  public static List<OrderCertificate> readBoundaries(Path path) throws IOException {
+    EpochChainFile file = new EpochChainFile(path);
+    file.readLines(Long.MAX_VALUE);
+    return List.copyOf(file.boundaries);
+  }
+
+  /** Creates or replaces, atomically and durably, a chain file to which no process appends. */
+  public static void replaceBoundaries(Path path, List<OrderCertificate> boundaries)
+      throws IOException {
+    SmallFiles.replaceFile(path, formatLines(boundaries.stream()));
+  }
+
+  private static byte[] formatLines(Stream<OrderCertificate> boundaries) {
+    return boundaries
+        .map(boundary -> boundary.toBytes().toHex() + "\n")
+        .collect(Collectors.joining())
+        .getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private void readLines(long maxCount) throws IOException {
+    // Closing this descriptor would release the file lock of another instance in this process.
+    synchronized (APPEND_LOCK) {
+      SmallFiles.readText(path, "epoch chain", MAX_FILE_BYTES)
+          .lines()
+          .filter(line -> !line.isBlank())
+          .limit(maxCount)
+          .skip(boundaries.size())
+          .forEachOrdered(this::addBoundary);
+    }
   }
 
   private void addBoundary(String line) {
@@ -143,13 +172,9 @@ public final class EpochChainFile {
           .allMatch(index -> hasSameCheckpoint(lines.get(index), required.get(index)))) {
         return false;
       }
-      String missingLines =
-          required.stream()
-              .skip(lines.size())
-              .map(boundary -> boundary.toBytes().toHex() + "\n")
-              .collect(Collectors.joining());
+
       channel.truncate(completeLines.length());
-      Channels.newOutputStream(channel).write(missingLines.getBytes(StandardCharsets.US_ASCII));
+      Channels.newOutputStream(channel).write(formatLines(required.stream().skip(lines.size())));
       channel.force(true);
     }
     SmallFiles.syncParentDirectory(path);

@@ -471,8 +471,15 @@ final class FakeReplica extends LogGrpc.LogImplBase {
             .limit(1)
             .map(WireBytes::encodeField)
             .toList();
-    answerRead(
-        responses, _ -> GetBoundariesResponse.newBuilder().addAllOrderCertificates(fields).build());
+    GetBoundariesResponse.Builder response =
+        GetBoundariesResponse.newBuilder().addAllOrderCertificates(fields);
+    log.getBoundaries().stream()
+        .skip(request.getFirstEpoch())
+        .findFirst()
+        .ifPresent(
+            first ->
+                response.setFirstQuorumCertificate(WireBytes.encodeField(first.certificate())));
+    answerRead(responses, _ -> response.build());
   }
 
   @Override

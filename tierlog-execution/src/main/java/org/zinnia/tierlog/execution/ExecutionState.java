@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -66,11 +67,11 @@ public final class ExecutionState {
 
   /** Returns whether the block that leads to {@code checkpoint} can run code from a jar. */
   boolean mayRunJar(Checkpoint checkpoint) {
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    return Stream.of(
-            configuration.application(),
-            record == null ? null : record.proposal().application(),
-            RetroactiveUpgrade.findApplication(upgrades, checkpoint.height()))
+    return Stream.concat(
+            checkpoint.listApplications().stream(),
+            Stream.of(
+                configuration.application(),
+                RetroactiveUpgrade.findApplication(upgrades, checkpoint.height())))
         .anyMatch(application -> application != null && application.jarSha256() != null);
   }
 
@@ -106,10 +107,12 @@ public final class ExecutionState {
         configuration.version() >= ProtocolVersion.APPLICATIONS
             && codes.length >= LARGE_BLOCK_INSTRUCTIONS
             && checkpoint.executedHeight() < checkpoint.height() - StateSummary.INTERVAL_BLOCKS;
-    configuration = configuration.applyCheckpoint(checkpoint);
-    if (checkpoint.getGovernanceRecord() != null) {
-      streams = streams.extendTo(configuration.memberships().size());
-      machine.applyConfiguration(configuration);
+    for (ConfigurationChange change : checkpoint.listChanges()) {
+      configuration = configuration.applyChange(change, checkpoint.timestampMs());
+      if (change instanceof GovernanceRecord) {
+        streams = streams.extendTo(configuration.memberships().size());
+        machine.applyConfiguration(configuration);
+      }
     }
     events = machine.takeEvents();
     if (codes.length == 0) {

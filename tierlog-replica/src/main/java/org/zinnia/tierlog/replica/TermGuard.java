@@ -12,9 +12,11 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.ChangeHistory;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Keeps a replica on the log of the latest term, and gives recovery plans to its engine. */
@@ -127,11 +129,19 @@ final class TermGuard {
    */
   void applyPlan(EpochRuntime runtime) {
     RecoveryPlan plan = witness.getPlan();
-    if (plan != null
-        && plan.engine().epoch() <= runtime.getEpoch().getNumber()
-        && plan.term() > runtime.getEpoch().getTerm().number()
-        && runtime.getTopLayer().onRecoveryPlan(plan)
-        && plan.engine().epoch() == runtime.getEpoch().getNumber()) {
+    Epoch epoch = runtime.getEpoch();
+    if (plan == null
+        || plan.engine().epoch() > epoch.getNumber()
+        || plan.term() <= epoch.getTerm().number()) {
+      return;
+    }
+    runtime
+        .getTopLayer()
+        .setPlanChanges(
+            plan.term(),
+            new ChangeHistory(epochs.copyUntil(epoch.getNumber()))
+                .selectMissing(plan.listChanges()));
+    if (runtime.getTopLayer().onRecoveryPlan(plan) && plan.engine().epoch() == epoch.getNumber()) {
       epochs.discardBoundaries(plan.engine().epoch(), plan::givesUpBoundary);
     }
   }

@@ -2,8 +2,10 @@ package org.zinnia.tierlog.server;
 
 import java.io.IOException;
 import java.lang.System.Logger;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.BoundaryOffers;
@@ -14,6 +16,7 @@ import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
 import org.zinnia.tierlog.server.config.ReplacedKeysException;
@@ -32,8 +35,16 @@ final class EpochDiscovery {
   private final EpochChain epochs;
   private final int siteId;
   private final int self;
+  private final Supplier<List<OrderCertificate>> retainedBoundaries;
 
   EpochDiscovery(EpochChain epochs, int siteId) {
+    this(epochs, siteId, List::of);
+  }
+
+  /** {@code retainedBoundaries} are those of the replica's own file, unverified. */
+  EpochDiscovery(
+      EpochChain epochs, int siteId, Supplier<List<OrderCertificate>> retainedBoundaries) {
+    this.retainedBoundaries = retainedBoundaries;
     this.siteId = siteId;
     this.epochs = epochs;
     this.self = NodeIds.getVoterId(siteId);
@@ -101,7 +112,7 @@ final class EpochDiscovery {
                 later -> later.isRemoved(self) || keyring.findCredentials(later).isPresent())
             || BoundaryFetcher.fetchFromQuorum(epochs);
     Configuration latest = epochs.getLatestEpoch().getConfiguration();
-    if (latest.number() > known.number()) {
+    if (latest.number() > known.number() || adoptLostBoundaries(keyring)) {
       return fetchConfiguration(keyring);
     }
     try {
@@ -116,6 +127,39 @@ final class EpochDiscovery {
       }
       throw new IOException(
           e.getMessage() + "; too few peers answer to rule out a later configuration", e);
+    }
+  }
+
+  /**
+   * After a loss of disks, no voter may have committed the record that lists the keys. Follows the
+   * boundaries that lead to it, if a replica has retained or been offered them, and returns whether
+   * it does. A recovery plan that discards them makes the replica drop them again.
+   */
+  private boolean adoptLostBoundaries(ReplicaKeyring keyring) {
+    EpochChain lost = BoundaryOffers.fetchRetainedBoundaries(epochs);
+    try {
+      List<OrderCertificate> own = retainedBoundaries.get();
+      EpochChain retained = epochs.copyUntil(0);
+      own.forEach(retained::addBoundary);
+      lost.adoptIfLater(retained);
+    } catch (InvalidProofException e) {
+      LOGGER.log(Logger.Level.WARNING, "the retained boundaries are invalid: " + e.getMessage());
+    }
+    Epoch known = epochs.getLatestEpoch();
+    Epoch latest = lost.getLatestEpoch();
+    if (latest.getNumber() <= known.getNumber()
+        || !lost.getEpoch(known.getNumber()).getStartCheckpoint().equals(known.getStartCheckpoint())
+        || keyring.findCredentials(latest.getConfiguration()).isEmpty()) {
+      return false;
+    }
+    try {
+      lost.getBoundaries(latest.getNumber()).stream()
+          .skip(known.getNumber())
+          .forEach(epochs::addBoundary);
+      return true;
+    } catch (InvalidProofException _) {
+      // A pending plan has given them up.
+      return false;
     }
   }
 

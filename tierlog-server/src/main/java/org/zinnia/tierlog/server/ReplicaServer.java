@@ -36,6 +36,7 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
+import org.zinnia.tierlog.server.config.RetainedBoundaries;
 import org.zinnia.tierlog.server.config.StagedBuild;
 import org.zinnia.tierlog.server.monitoring.DurationRecorder;
 import org.zinnia.tierlog.server.monitoring.MonitoredReplica;
@@ -141,10 +142,18 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       // Clients have their own pool, so that they cannot delay a peer that catches up.
       WorkerPool clientReads =
           addResource(new WorkerPool("client-read", readThreadCount, MAX_QUEUED_CLIENT_READS));
+      RetainedBoundaries retained = addResource(RetainedBoundaries.open(config, epochs));
       service =
           addResource(
               new LogService(
-                  epochs, self, protocol, store, store, clientReads, transport.getEgress()));
+                  epochs,
+                  retained::getBoundaries,
+                  self,
+                  protocol,
+                  store,
+                  store,
+                  clientReads,
+                  transport.getEgress()));
       workers =
           addResource(
               new ReplicaWorkers(
@@ -401,7 +410,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
           Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
     }
     // The disk of a new member, or a replaced one, lacks the record that names its keys.
-    EpochDiscovery discovery = new EpochDiscovery(epochs, config.member());
+    EpochDiscovery discovery =
+        new EpochDiscovery(
+            epochs, config.member(), new RetainedBoundaries(config, epochs)::getBoundaries);
     discovery.fetchConfiguration(keyring);
     Checks.checkArgument(
         !discovery.isRemovalComplete(), "member %d has been removed", config.member());

@@ -29,6 +29,8 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.proof.ChangeHistory;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
@@ -111,6 +113,19 @@ final class SimulatedOperators {
                 new LossConsent(absentMembers, maxDiscardedHeight),
                 Instant.ofEpochMilli(
                     Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
+    return new RecoveryCertificate(
+        plan,
+        signMessage(
+            epoch, epoch.getValidators().createMessage(plan), SimulatedKeys::findVoteSigner));
+  }
+
+  /** Signs {@code draft} anew, with the changes of {@code known} that its epoch lacks. */
+  RecoveryCertificate carryChanges(RecoveryPlan draft, EpochChain known) {
+    EpochChain kept = known.copyUntil(draft.engine().epoch());
+    RecoveryPlan plan =
+        draft.withChanges(
+            new ChangeHistory(kept).selectMissing(new ChangeHistory(known).listChanges()));
+    Epoch epoch = kept.getLatestEpoch();
     return new RecoveryCertificate(
         plan,
         signMessage(

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -199,6 +200,9 @@ final class BlockRules {
         ? !isSeedSigned(proposal)
         : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
+    }
+    if (change instanceof CarriedChanges && !startsTerm(proposal.getView())) {
+      return "it carries changes, but starts no term";
     }
     String changeFault = change == null ? null : change.findFault(epoch, checkpoint.timestampMs());
     if (changeFault != null) {

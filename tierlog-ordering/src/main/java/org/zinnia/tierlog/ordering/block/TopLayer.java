@@ -62,6 +62,7 @@ public final class TopLayer extends TierHost {
   private final GovernancePool governancePool;
   private final PromotionPool promotionPool;
   private final MemberRecordPool memberRecordPool;
+  private final TermStart termStart;
   private final BlockBuilder builder;
   private final StatusReporter reporter;
   private final StatusProbe probe;
@@ -126,6 +127,7 @@ public final class TopLayer extends TierHost {
             epoch);
     this.promotionPool = new PromotionPool(services.misbehavior(), epoch);
     this.memberRecordPool = new MemberRecordPool(services.misbehavior(), epoch);
+    this.termStart = new TermStart(epoch);
     this.builder =
         new BlockBuilder(
             services.clock(),
@@ -233,6 +235,11 @@ public final class TopLayer extends TierHost {
       return true;
     }
     return false;
+  }
+
+  /** Takes the term of a verified plan, and those of its changes that this epoch lacks. */
+  public void setPlanChanges(long term, List<ConfigurationChange> changes) {
+    termStart.setPlan(term, changes);
   }
 
   /** Returns the height of the newest block in the store, committed or not. */
@@ -403,7 +410,8 @@ public final class TopLayer extends TierHost {
    * Returns the change, if any, that a block with the timestamp {@code timestampMs} should hold.
    */
   private @Nullable ConfigurationChange findConfigurationChange(long timestampMs) {
-    ConfigurationChange change = governancePool.findRecord(timestampMs);
+    ConfigurationChange change = termStart.findRequiredChange(engine.getView());
+    change = change != null ? change : governancePool.findRecord(timestampMs);
     change = change != null ? change : promotionPool.findPromotion(timestampMs);
     return change != null ? change : memberRecordPool.findBatch(timestampMs);
   }
@@ -475,8 +483,9 @@ public final class TopLayer extends TierHost {
   }
 
   /**
-   * A vote also certifies the ancestors above the proposal's certificate, so their timestamps are
-   * checked too. Those of certified blocks are not, so a chain can be extended after any outage.
+   * A vote also certifies the ancestors above the proposal's certificate, so their timestamps and
+   * carried changes are checked too. Those of certified blocks are not, so a chain can be extended
+   * after any outage.
    */
   @Override
   public boolean isTimely(Proposal proposal) {
@@ -494,8 +503,13 @@ public final class TopLayer extends TierHost {
                 proposal,
                 block -> block != null && block.getHeight() > certified.height(),
                 block -> chain.getProposal(block.getParent()))
-            .mapToLong(block -> block.getBlock().checkpoint().timestampMs())
-            .allMatch(timestampMs -> minMs <= timestampMs && timestampMs <= maxMs);
+            .allMatch(
+                block -> {
+                  long timestampMs = block.getBlock().checkpoint().timestampMs();
+                  return minMs <= timestampMs
+                      && timestampMs <= maxMs
+                      && termStart.allowsVote(block);
+                });
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.protocol.cluster;
 
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -56,7 +58,36 @@ public record Checkpoint(
     return nextEpoch != null;
   }
 
-  /** Returns the record that ends the epoch with this checkpoint, or null if there is none. */
+  /** Returns the changes that this checkpoint applies, with {@link CarriedChanges} unwrapped. */
+  public List<ConfigurationChange> listChanges() {
+    return switch (getConfigurationChange()) {
+      case null -> List.of();
+      case CarriedChanges carried -> carried.changes();
+      case ConfigurationChange change -> List.of(change);
+    };
+  }
+
+  /** Returns the proposals of the governance records among {@link #listChanges}. */
+  public List<GovernanceProposal> listProposals() {
+    return listChanges().stream()
+        .flatMap(
+            change ->
+                change instanceof GovernanceRecord record
+                    ? Stream.of(record.proposal())
+                    : Stream.empty())
+        .toList();
+  }
+
+  /** Returns the applications that {@link #listProposals} set. The last one stays in effect. */
+  public List<ApplicationSpec> listApplications() {
+    return listProposals().stream()
+        .flatMap(proposal -> Stream.ofNullable(proposal.application()))
+        .toList();
+  }
+
+  /**
+   * Returns the record that is ordered here for the first time, or null. See {@link #listChanges}.
+   */
   public @Nullable GovernanceRecord getGovernanceRecord() {
     return getConfigurationChange() instanceof GovernanceRecord record ? record : null;
   }

@@ -102,14 +102,26 @@ public record Configuration(
    * Returns the configuration that follows {@code checkpoint}: this one, unless that changes it.
    */
   public Configuration applyCheckpoint(Checkpoint checkpoint) {
-    return switch (checkpoint.getConfigurationChange()) {
+    return applyChange(checkpoint.getConfigurationChange(), checkpoint.timestampMs());
+  }
+
+  /** Returns the configuration after a block with {@code change} and {@code timestampMs}. */
+  public Configuration applyChange(@Nullable ConfigurationChange change, long timestampMs) {
+    return switch (change) {
       case null -> this;
       case GovernanceRecord record -> applyProposal(record.proposal());
       case Promotion promotion -> promoteLearner(promotion.member());
       case MemberRecordBatch batch -> {
         Configuration next = this;
         for (MemberRecord record : batch.records()) {
-          next = next.applyMemberRecord(record, checkpoint.timestampMs());
+          next = next.applyMemberRecord(record, timestampMs);
+        }
+        yield next;
+      }
+      case CarriedChanges carried -> {
+        Configuration next = this;
+        for (ConfigurationChange part : carried.changes()) {
+          next = next.applyChange(part, timestampMs);
         }
         yield next;
       }

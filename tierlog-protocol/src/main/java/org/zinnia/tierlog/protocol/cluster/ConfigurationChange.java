@@ -9,7 +9,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
  * What a boundary can apply to the {@link Configuration}. The block that holds one ends its epoch.
  */
 public sealed interface ConfigurationChange extends Encodable
-    permits GovernanceRecord, Promotion, MemberRecordBatch {
+    permits GovernanceRecord, Promotion, MemberRecordBatch, CarriedChanges {
   /**
    * Returns why a block of {@code epoch} with the timestamp {@code timestampMs} must not hold this,
    * or null if it may.

@@ -87,7 +87,7 @@ public final class Epoch {
     Set<Integer> barred = new HashSet<>(barredMembers);
     barred.addAll(transition.doubleSigners());
     // A site switch changes the vote key too, but a member must not lift its own bar.
-    if (boundary.getGovernanceRecord() != null) {
+    if (!boundary.listProposals().isEmpty()) {
       barred.removeIf(
           member ->
               !next.isActive(member)
@@ -101,6 +101,10 @@ public final class Epoch {
    * changes. It has no real boundary, so it cannot verify certificates.
    */
   public Epoch predictNext(Hash nextSeed) {
+    return predictNext(nextSeed, null);
+  }
+
+  Epoch predictNext(Hash nextSeed, @Nullable ConfigurationChange change) {
     return createNext(
         new Checkpoint(
             number,
@@ -110,7 +114,7 @@ public final class Epoch {
             Hash.ZERO,
             0,
             Hash.ZERO,
-            new NextEpoch(nextSeed)));
+            new NextEpoch(nextSeed, List.of(), change)));
   }
 
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */

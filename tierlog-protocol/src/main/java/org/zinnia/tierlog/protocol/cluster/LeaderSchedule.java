@@ -67,13 +67,13 @@ final class LeaderSchedule {
         members.stream().filter(member -> !epoch.getBarredMembers().contains(member)).toList();
     this.eligibleMembers = unbarred.isEmpty() ? members : unbarred;
     this.changedMembers =
-        switch (epoch.getStartCheckpoint().getConfigurationChange()) {
-          case null -> List.of();
-          case GovernanceRecord record ->
-              record.proposal().changedMembers().stream().map(MemberChange::id).toList();
-          case Promotion promotion -> List.of(promotion.member());
-          case MemberRecordBatch batch -> List.copyOf(batch.getNoncesByPromotedMember().keySet());
-        };
+        epoch.getStartCheckpoint().listChanges().stream()
+            .flatMap(
+                change ->
+                    change instanceof GovernanceRecord record
+                        ? record.proposal().changedMembers().stream().map(MemberChange::id)
+                        : change.getNoncesByPromotedMember().keySet().stream())
+            .toList();
     this.busyMembers = busyMembers;
     this.regionRanks = rankRegions();
     this.outlyingRegions = findOutlyingRegions();

@@ -22,6 +22,7 @@ public record NextEpoch(
   private static final int GOVERNANCE_RECORD = 1;
   private static final int PROMOTION = 2;
   private static final int MEMBER_RECORDS = 3;
+  private static final int CARRIED_CHANGES = 4;
 
   public NextEpoch {
     doubleSigners = List.copyOf(doubleSigners);
@@ -49,23 +50,32 @@ public record NextEpoch(
     int kind = decoder.readByte();
     return switch (kind) {
       case NO_CHANGE -> null;
-      case GOVERNANCE_RECORD -> GovernanceRecord.decode(decoder);
-      case PROMOTION -> Promotion.decode(decoder);
-      case MEMBER_RECORDS -> MemberRecordBatch.decode(decoder);
-      default ->
-          throw new DecodeException(
-              "configuration change has kind " + kind + ", expected 0 to " + MEMBER_RECORDS);
+      case CARRIED_CHANGES -> CarriedChanges.decode(decoder);
+      default -> decodeSingleChange(decoder, kind);
     };
   }
 
-  @Override
-  public void encode(Encoder encoder) {
-    encoder.write(seed).writeList(doubleSigners, Encoder::writeInt);
+  static ConfigurationChange decodeSingleChange(Decoder decoder, int kind) {
+    return switch (kind) {
+      case GOVERNANCE_RECORD -> GovernanceRecord.decode(decoder);
+      case PROMOTION -> Promotion.decode(decoder);
+      case MEMBER_RECORDS -> MemberRecordBatch.decode(decoder);
+      default -> throw new DecodeException("configuration change has the invalid kind " + kind);
+    };
+  }
+
+  static void encodeChange(Encoder encoder, @Nullable ConfigurationChange change) {
     switch (change) {
       case null -> encoder.writeByte(NO_CHANGE);
       case GovernanceRecord record -> encoder.writeByte(GOVERNANCE_RECORD).write(record);
       case Promotion promotion -> encoder.writeByte(PROMOTION).write(promotion);
       case MemberRecordBatch batch -> encoder.writeByte(MEMBER_RECORDS).write(batch);
+      case CarriedChanges carried -> encoder.writeByte(CARRIED_CHANGES).write(carried);
     }
+  }
+
+  @Override
+  public void encode(Encoder encoder) {
+    encodeChange(encoder.write(seed).writeList(doubleSigners, Encoder::writeInt), change);
   }
 }

@@ -64,6 +64,9 @@ public final class ProtocolVersion {
    */
   public static final int JAR_ENVIRONMENT = 5;
 
+  /** The first version in which a recovery plan has {@link CarriedChanges}. */
+  public static final int CARRIED_CHANGES = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

@@ -11,6 +11,8 @@ import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -29,13 +31,15 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
  * @param intactMembers those that reported a trusted disk
  * @param lostReplicas those that it lets vote
  * @param consent names every other member, and the certificates that the plan gives up
+ * @param carried what the term's first boundary applies, or null
  */
 public record RecoveryPlan(
     QuorumCertificate certificate,
     long term,
     List<Integer> intactMembers,
     List<LostReplica> lostReplicas,
-    LossConsent consent)
+    LossConsent consent,
+    @Nullable CarriedChanges carried)
     implements Statement {
   /**
    * A replica's wait between accepting a plan and starting its term. The margin covers clock rates.
@@ -68,18 +72,45 @@ public record RecoveryPlan(
     lostReplicas = List.copyOf(lostReplicas);
   }
 
+  /** Creates a plan that carries no change. */
+  public RecoveryPlan(
+      QuorumCertificate certificate,
+      long term,
+      List<Integer> intactMembers,
+      List<LostReplica> lostReplicas,
+      LossConsent consent) {
+    this(certificate, term, intactMembers, lostReplicas, consent, null);
+  }
+
+  /** Returns this plan with {@code changes} as its carried ones. */
+  public RecoveryPlan withChanges(List<ConfigurationChange> changes) {
+    return new RecoveryPlan(
+        certificate,
+        term,
+        intactMembers,
+        lostReplicas,
+        consent,
+        changes.isEmpty() ? null : new CarriedChanges(changes));
+  }
+
+  public List<ConfigurationChange> listChanges() {
+    return carried == null ? List.of() : carried.changes();
+  }
+
   /** Restored disks may have forgotten an earlier plan, so only the time can order the two. */
   static long selectTerm(QuorumCertificate certificate, Instant now) {
     return Math.max(certificate.getView().getTerm() + 1, now.getEpochSecond());
   }
 
   public static RecoveryPlan decode(Decoder decoder) {
+    CarriedChanges carried = decoder.readExtension(CarriedChanges::decode);
     return new RecoveryPlan(
         QuorumCertificate.decode(decoder),
         decoder.readLong(),
         decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
         decoder.readList(Limits.MAX_MEMBERS, LostReplica::decode),
-        LossConsent.decode(decoder));
+        LossConsent.decode(decoder),
+        carried);
   }
 
   /** Returns the height of the block that the log resumes from. */
@@ -181,6 +212,7 @@ public record RecoveryPlan(
   @Override
   public void encode(Encoder encoder) {
     encoder
+        .writeExtension(carried, Encoder::write)
         .write(certificate)
         .writeLong(term)
         .writeList(intactMembers, Encoder::writeInt)

@@ -5,7 +5,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 
 /**
  * The blocks that a {@link ApplicationSpec#retroactive} governance record has executed again. No
@@ -18,11 +17,14 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 public record RetroactiveUpgrade(long firstHeight, long lastHeight, ApplicationSpec application) {
   /** Returns the upgrade that {@code checkpoint} records, or null. */
   public static @Nullable RetroactiveUpgrade findIn(Checkpoint checkpoint) {
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    ApplicationSpec application = record == null ? null : record.proposal().application();
-    return application != null && application.retroactive()
-        ? new RetroactiveUpgrade(checkpoint.executedHeight() + 1, checkpoint.height(), application)
-        : null;
+    return checkpoint.listApplications().reversed().stream()
+        .filter(ApplicationSpec::retroactive)
+        .findFirst()
+        .map(
+            application ->
+                new RetroactiveUpgrade(
+                    checkpoint.executedHeight() + 1, checkpoint.height(), application))
+        .orElse(null);
   }
 
   public static List<RetroactiveUpgrade> listUpgrades(List<OrderCertificate> boundaries) {

@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
@@ -57,8 +57,7 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
     Checkpoint lastReturn = null;
     ApplicationSpec current = genesis.application();
     for (OrderCertificate boundary : boundaries) {
-      ApplicationSpec next = findApplication(boundary.checkpoint());
-      if (next != null) {
+      for (ApplicationSpec next : boundary.checkpoint().listApplications()) {
         if (current != null && current.jarSha256() != null && next.jarSha256() == null) {
           lastReturn = boundary.checkpoint();
         }
@@ -76,8 +75,10 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
     LongStream.Builder candidates = LongStream.builder().add(index);
     for (int epoch = 0; epoch < boundaries.size(); epoch++) {
       Checkpoint checkpoint = boundaries.get(epoch).checkpoint();
-      ApplicationSpec next = findApplication(checkpoint);
-      if (next != null && next.jarSha256() != null) {
+      for (ApplicationSpec next : checkpoint.listApplications()) {
+        if (next.jarSha256() == null) {
+          continue;
+        }
         int start = epoch;
         while (next.retroactive()
             && start > 0
@@ -103,9 +104,9 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
       return Checkpoint.GENESIS;
     }
     for (OrderCertificate boundary : boundaries) {
-      GovernanceRecord record = boundary.checkpoint().getGovernanceRecord();
-      Integer version = record == null ? null : record.proposal().protocolVersion();
-      if (version != null && version >= ProtocolVersion.APPLICATIONS) {
+      if (boundary.checkpoint().listProposals().stream()
+          .map(GovernanceProposal::protocolVersion)
+          .anyMatch(version -> version != null && version >= ProtocolVersion.APPLICATIONS)) {
         return boundary.checkpoint();
       }
     }
@@ -152,12 +153,11 @@ public record ApplicationHistory(Genesis genesis, List<OrderCertificate> boundar
   private Stream<ApplicationSpec> streamApplications() {
     return Stream.concat(
         Stream.ofNullable(genesis.application()),
-        boundaries.stream()
-            .flatMap(boundary -> Stream.ofNullable(findApplication(boundary.checkpoint()))));
+        boundaries.stream().flatMap(boundary -> boundary.checkpoint().listApplications().stream()));
   }
 
   private static @Nullable ApplicationSpec findApplication(Checkpoint checkpoint) {
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    return record == null ? null : record.proposal().application();
+    List<ApplicationSpec> applications = checkpoint.listApplications();
+    return applications.isEmpty() ? null : applications.getLast();
   }
 }

@@ -16,7 +16,6 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
@@ -219,8 +218,7 @@ public final class EpochChain {
   /** Returns the boundary that has applied {@code proposal}, or null. */
   public @Nullable Checkpoint findGovernanceBoundary(GovernanceProposal proposal) {
     for (OrderCertificate boundary : state.boundaries()) {
-      GovernanceRecord record = boundary.checkpoint().getGovernanceRecord();
-      if (record != null && record.proposal().equals(proposal)) {
+      if (boundary.checkpoint().listProposals().contains(proposal)) {
         return boundary.checkpoint();
       }
     }

@@ -17,7 +17,7 @@ import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
-import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
@@ -131,10 +131,9 @@ public final class ApplicationDirectory implements ApplicationLoader {
     List<RetroactiveUpgrade> upgrades = RetroactiveUpgrade.listUpgrades(boundaries);
     checkApplication(genesis.application(), RetroactiveUpgrade.findApplication(upgrades, 1));
     for (OrderCertificate boundary : boundaries) {
-      GovernanceRecord record = boundary.checkpoint().getGovernanceRecord();
-      if (record != null) {
+      for (GovernanceProposal proposal : boundary.checkpoint().listProposals()) {
         checkApplication(
-            record.proposal().application(),
+            proposal.application(),
             RetroactiveUpgrade.findApplication(upgrades, boundary.checkpoint().height()));
       }
     }

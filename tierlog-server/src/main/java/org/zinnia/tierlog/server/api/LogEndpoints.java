@@ -5,11 +5,14 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.zinnia.tierlog.client.BoundaryOffers;
 import org.zinnia.tierlog.mempool.entry.LogCondition;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.FindBlockResponse;
@@ -50,6 +53,7 @@ import org.zinnia.tierlog.protocol.api.SubmitRequest;
 import org.zinnia.tierlog.protocol.api.SubmitResponse;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -65,6 +69,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   }
 
   private final EpochChain epochs;
+  private final Supplier<List<OrderCertificate>> retainedBoundaries;
   private final int ownMember;
   private final ReplicaHandle replica;
   private final OfferedBoundaries offeredBoundaries;
@@ -75,6 +80,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
 
   LogEndpoints(
       EpochChain epochs,
+      Supplier<List<OrderCertificate>> retainedBoundaries,
       int ownMember,
       ReplicaHandle replica,
       SubmitHandler submitHandler,
@@ -82,6 +88,7 @@ final class LogEndpoints implements LogGrpc.AsyncService {
       HorizonReads horizons,
       ReadScheduler reads) {
     this.epochs = epochs;
+    this.retainedBoundaries = retainedBoundaries;
     this.ownMember = ownMember;
     this.replica = replica;
     this.offeredBoundaries = new OfferedBoundaries(epochs, replica);
@@ -174,9 +181,21 @@ final class LogEndpoints implements LogGrpc.AsyncService {
   public void getBoundaries(
       GetBoundariesRequest request, StreamObserver<GetBoundariesResponse> response) {
     startUnaryRead(
-        request.getIsAboutOffers() ? offeredBoundaries::answerRequest : handlers::getBoundaries,
+        request.getIsAboutOffers()
+            ? offeredBoundaries::answerRequest
+            : request.getIsAboutRetained() ? this::getRetainedBoundaries : handlers::getBoundaries,
         request,
         response);
+  }
+
+  private GetBoundariesResponse getRetainedBoundaries(
+      GetBoundariesRequest request, ReadScheduler.Scope scope)
+      throws InterruptedException, StatusException {
+    long firstEpoch = ReadHandlers.checkCounter("first_epoch", request.getFirstEpoch());
+    return GetBoundariesResponse.newBuilder()
+        .addAllOrderCertificates(
+            scope.readStore(() -> BoundaryOffers.encodePage(retainedBoundaries.get(), firstEpoch)))
+        .build();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.grpc.BindableService;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -85,17 +87,28 @@ public final class LogService implements BindableService, AutoCloseable {
    */
   public LogService(
       EpochChain epochs,
+      Supplier<List<OrderCertificate>> retainedBoundaries,
       int member,
       ReplicaHandle replica,
       LogStore log,
       ExecutionStore executionStore,
       Executor readExecutor,
       EgressScheduler egress) {
-    this(epochs, member, replica, log, executionStore, readExecutor, egress, ApiLimits.DEFAULT);
+    this(
+        epochs,
+        retainedBoundaries,
+        member,
+        replica,
+        log,
+        executionStore,
+        readExecutor,
+        egress,
+        ApiLimits.DEFAULT);
   }
 
   LogService(
       EpochChain epochs,
+      Supplier<List<OrderCertificate>> retainedBoundaries,
       int member,
       ReplicaHandle replica,
       LogStore log,
@@ -127,7 +140,14 @@ public final class LogService implements BindableService, AutoCloseable {
         ServerInterceptors.intercept(
             LogGrpc.bindService(
                 new LogEndpoints(
-                    epochs, member, replica, submitHandler, handlers, horizons, reads)),
+                    epochs,
+                    retainedBoundaries,
+                    member,
+                    replica,
+                    submitHandler,
+                    handlers,
+                    horizons,
+                    reads)),
             new EgressInterceptor(egress),
             access);
     epochs.addListener(_ -> runOnSubmitThread(access::endInvalidCalls));

@@ -379,9 +379,11 @@ final class ReadHandlers {
       throws InterruptedException, StatusException {
     long firstEpoch = checkCounter("first_epoch", request.getFirstEpoch());
     GetBoundariesResponse.Builder response = GetBoundariesResponse.newBuilder();
-    scope
-        .readStore(() -> proofs.readBoundaries(firstEpoch))
-        .forEach(boundary -> response.addOrderCertificates(encodeField(boundary)));
+    List<OrderCertificate> boundaries = scope.readStore(() -> proofs.readBoundaries(firstEpoch));
+    boundaries.forEach(boundary -> response.addOrderCertificates(encodeField(boundary)));
+    if (!boundaries.isEmpty()) {
+      response.setFirstQuorumCertificate(encodeField(boundaries.getFirst().certificate()));
+    }
     return response.build();
   }
 
@@ -397,7 +399,7 @@ final class ReadHandlers {
     return new StreamId(member, stream);
   }
 
-  private static long checkCounter(String name, long value) throws StatusException {
+  static long checkCounter(String name, long value) throws StatusException {
     return checkField(name, value, 0, Limits.MAX_COUNTER);
   }
 

@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -112,11 +113,7 @@ public final class MarkFile implements MarkStorage {
     String name = "mark-" + config.member() + "-" + clusterId.toHex();
     Path keys = config.keyDirectory().toAbsolutePath().normalize();
     Path data = config.dataDirectory().toAbsolutePath().normalize();
-    if (canWriteBeside(keys, isWritable)) {
-      path = keys.resolveSibling(name);
-    } else {
-      path = canWriteBeside(data, isWritable) ? data.resolveSibling(name) : data.resolve(name);
-    }
+    path = selectDirectory(config, isWritable).resolve(name);
     dataDirectoryPath = data.resolve(name);
     Content latest = null;
     Path latestPath = null;
@@ -134,6 +131,18 @@ public final class MarkFile implements MarkStorage {
     found = latest;
     lastGeneration = latest == null ? 0 : latest.generation();
     isOverwritable = path.equals(latestPath);
+  }
+
+  /** Returns the directory that a replica writes its mark to. */
+  static Path selectDirectory(ReplicaConfig config, Predicate<Path> isWritable) throws IOException {
+    Path keys = config.keyDirectory().toAbsolutePath().normalize();
+    Path data = config.dataDirectory().toAbsolutePath().normalize();
+    for (Path directory : List.of(keys, data)) {
+      if (canWriteBeside(directory, isWritable)) {
+        return Objects.requireNonNull(directory.getParent());
+      }
+    }
+    return data;
   }
 
   /**

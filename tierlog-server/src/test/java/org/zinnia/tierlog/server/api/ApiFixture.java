@@ -110,7 +110,8 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
     Genesis genesis = CLUSTER.getGenesis();
     executor =
         new BlockExecutor(genesis, 0, store, store, new SettlementLedger(genesis), summaries::add);
-    service = new LogService(epochs, 0, this, store, store, this::executeRead, egress, limits);
+    service =
+        new LogService(epochs, List::of, 0, this, store, store, this::executeRead, egress, limits);
     InetAddress loopback = InetAddress.getLoopbackAddress();
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(loopback, 0))

@@ -1,0 +1,225 @@
+package org.zinnia.tierlog.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.zinnia.tierlog.client.BoundaryOffers;
+import org.zinnia.tierlog.client.EpochChainFile;
+import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecordBatch;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
+import org.zinnia.tierlog.protocol.codec.Decoder;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.governance.ProposalFile;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.governance.SignatureFile;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.ChangeHistory;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import picocli.CommandLine.Option;
+
+/**
+ * Finds the changes of the configuration that a recovery plan must carry: those that a replica, the
+ * plan file or a file of this member proves, and that the plan's epoch lacks.
+ */
+final class KnownChangeOptions {
+  @Option(
+      names = "--boundaries",
+      paramLabel = "FILE",
+      description =
+          "Also carry the changes of the configuration that this receipt, epoch chain or replica's boundaries file proves. Repeatable.")
+  List<Path> boundaryFiles = new ArrayList<>();
+
+  @Option(
+      names = "--record",
+      paramLabel = "PROPOSAL,SIGNATURE...",
+      description =
+          "Also carry this governance proposal, with a quorum's signature files. Repeatable.")
+  List<String> recordFileLists = new ArrayList<>();
+
+  @Option(
+      names = "--give-up-changes",
+      paramLabel = "N",
+      description =
+          "Give up the last N changes of the configuration, which makes the keys that they have revoked valid again.")
+  int discardedCount;
+
+  /**
+   * The result of a search.
+   *
+   * @param carried all that the plan's epoch lacks, except those that the options give up
+   * @param boundaries the encoded ones that prove them, from the first that the plan's log lacks
+   */
+  record KnownChanges(List<ConfigurationChange> carried, List<Bytes> boundaries) {}
+
+  /** Returns what a new plan, which resumes the latest epoch of {@code kept}, must carry. */
+  KnownChanges fetchChanges(EpochChain kept) throws IOException {
+    return collectChanges(kept, BoundaryOffers.fetchRetainedBoundaries(kept), List.of());
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code plan} carries exactly the known changes.
+   *
+   * @param planBoundaries the proof in the plan file
+   * @param keptUntilMs the time of a block that the plan keeps
+   */
+  void checkPlan(RecoveryPlan plan, EpochChain kept, List<Bytes> planBoundaries, long keptUntilMs)
+      throws IOException {
+    EpochChain known = BoundaryOffers.fetchRetainedBoundaries(kept);
+    addBoundaries(known, kept, decodeBoundaries(planBoundaries), "the recovery plan file");
+    // A record proves itself by its signatures, unless it had expired before the lost blocks.
+    List<ConfigurationChange> records =
+        plan.listChanges().stream()
+            .filter(
+                change ->
+                    change instanceof GovernanceRecord record
+                        && record.proposal().expiresAtMs() >= keptUntilMs)
+            .toList();
+    List<String> expected =
+        describeChanges(collectChanges(kept, known, records).carried(), kept.getLatestEpoch());
+    List<String> actual = describeChanges(plan.listChanges(), kept.getLatestEpoch());
+    Checks.checkArgument(
+        actual.equals(expected)
+            && new ChangeHistory(kept).selectMissing(plan.listChanges()).equals(plan.listChanges()),
+        "the recovery plan carries the changes %s, expected %s: pass the proposer's --give-up-changes only if you agree, or have a new plan proposed with your --boundaries and --record",
+        actual,
+        expected);
+  }
+
+  private KnownChanges collectChanges(
+      EpochChain kept, EpochChain known, List<ConfigurationChange> planRecords) throws IOException {
+    for (Path file : boundaryFiles) {
+      addBoundaries(known, kept, readBoundaries(file), file.toString());
+    }
+    List<GovernanceRecord> records = new ArrayList<>();
+    for (String files : recordFileLists) {
+      records.add(readRecord(Stream.of(files.split(",", -1)).map(Path::of).toList(), known, kept));
+    }
+    records.sort(Comparator.comparingLong(record -> record.proposal().configurationNumber()));
+    List<ConfigurationChange> candidates = new ArrayList<>(new ChangeHistory(known).listChanges());
+    candidates.addAll(planRecords);
+    candidates.addAll(records);
+    List<ConfigurationChange> missing = new ChangeHistory(kept).selectMissing(candidates);
+    Checks.checkRange("--give-up-changes", discardedCount, 0, missing.size());
+    List<ConfigurationChange> carried = missing.subList(0, missing.size() - discardedCount);
+    checkLimits(carried, kept.getLatestEpoch());
+    return new KnownChanges(
+        carried,
+        known.getBoundaries(known.getLatestEpoch().getNumber()).stream()
+            .dropWhile(boundary -> kept.hasBoundary(boundary.checkpoint()))
+            .map(OrderCertificate::toBytes)
+            .toList());
+  }
+
+  private void checkLimits(List<ConfigurationChange> carried, Epoch epoch) {
+    int count = CarriedChanges.countFittingChanges(carried);
+    boolean isSupported =
+        count == 0 || new CarriedChanges(carried.subList(0, count)).isSupported(epoch);
+    int maxCount = isSupported ? count : 0;
+    Checks.checkArgument(
+        maxCount == carried.size(),
+        "the recovery plan cannot carry the changes %s, %s. Restore a later backup. To lose them instead, which makes the keys that they have revoked valid again, pass --give-up-changes %d",
+        describeChanges(carried.subList(maxCount, carried.size()), epoch),
+        isSupported
+            ? "which exceed " + CarriedChanges.MAX_BYTES + " bytes"
+            : "since that needs protocol version " + ProtocolVersion.CARRIED_CHANGES,
+        discardedCount + carried.size() - maxCount);
+  }
+
+  /** Returns a line for each change. It omits a record's signatures, which may be any quorum's. */
+  static List<String> describeChanges(List<ConfigurationChange> changes, Epoch epoch) {
+    return changes.stream()
+        .map(
+            change ->
+                switch (change) {
+                  case GovernanceRecord record ->
+                      "configuration %d (proposal %s)"
+                          .formatted(
+                              record.proposal().configurationNumber(),
+                              Hash.compute(record.proposal().createMessage(epoch.getClusterId()))
+                                  .toHex());
+                  case Promotion promotion -> "the promotion of member " + promotion.member();
+                  case MemberRecordBatch batch ->
+                      "records of members %s (%s)"
+                          .formatted(
+                              batch.records().stream().map(MemberRecord::member).toList(),
+                              Hash.compute(batch.toBytes()).toHex());
+                  case CarriedChanges _ ->
+                      throw new IllegalArgumentException("carried changes are nested");
+                })
+        .toList();
+  }
+
+  private static List<OrderCertificate> readBoundaries(Path file) throws IOException {
+    String name = String.valueOf(file.getFileName());
+    return name.endsWith(".chain") || name.startsWith("boundaries-")
+        ? EpochChainFile.readBoundaries(file)
+        : ReceiptFile.read(file).epochBoundaries();
+  }
+
+  /** Takes a proposal file and its signature files. Its boundaries may prove earlier changes. */
+  private static GovernanceRecord readRecord(List<Path> files, EpochChain known, EpochChain kept)
+      throws IOException {
+    ProposalFile content = GovernanceCommand.readProposal(files.getFirst(), kept.getLatestEpoch());
+    Epoch epoch =
+        addBoundaries(
+            known, kept, decodeBoundaries(content.boundaries()), files.getFirst().toString());
+    Map<Integer, Bytes> signatures = new TreeMap<>();
+    for (Path file : files.subList(1, files.size())) {
+      SignatureFile signature = SignatureFile.FORMAT.read(file);
+      signatures.put(signature.member(), signature.signature());
+    }
+    GovernanceRecord record = GovernanceRecord.assemble(epoch, content.proposal(), signatures);
+    String fault = record.findFault(epoch, 0);
+    Checks.checkArgument(fault == null, "--record %s: %s", files.getFirst(), String.valueOf(fault));
+    return record;
+  }
+
+  private static List<OrderCertificate> decodeBoundaries(List<Bytes> encodings) {
+    try {
+      return encodings.stream()
+          .map(encoding -> Decoder.decodeAll(encoding, OrderCertificate::decode))
+          .toList();
+    } catch (DecodeException e) {
+      throw new IllegalArgumentException("a boundary is malformed: " + e.getMessage(), e);
+    }
+  }
+
+  /** Verifies boundaries that branch off {@code kept}, and returns the epoch that they lead to. */
+  private static Epoch addBoundaries(
+      EpochChain known, EpochChain kept, List<OrderCertificate> boundaries, String source) {
+    EpochChain branch = kept.copyUntil(0);
+    try {
+      for (OrderCertificate boundary : boundaries) {
+        long number = boundary.checkpoint().epoch();
+        if (kept.hasBoundary(boundary.checkpoint())) {
+          branch = kept.copyUntil(number + 1);
+        } else {
+          if (boundary.equals(boundaries.getFirst())) {
+            branch = kept.copyUntil(Math.min(number, kept.getLatestEpoch().getNumber()));
+          }
+          branch.addBoundary(boundary);
+        }
+      }
+    } catch (InvalidProofException e) {
+      throw new IllegalArgumentException(source + ": " + e.getMessage(), e);
+    }
+    known.adoptIfLater(branch);
+    return branch.getLatestEpoch();
+  }
+}

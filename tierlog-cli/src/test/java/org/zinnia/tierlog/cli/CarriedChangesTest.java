@@ -1,0 +1,178 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.client.ReceiptFile;
+import org.zinnia.tierlog.client.ReceiptVerifier;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.server.config.DataDirectory;
+
+/** Bug 1048: all data directories are lost after a member's client key has been revoked. */
+@Timeout(180)
+class CarriedChangesTest {
+  private static final List<Integer> MEMBERS = List.of(0, 1, 2, 3);
+
+  @TempDir Path directory;
+  private GovernanceCluster cluster;
+  private Signer stolenKey;
+  private int fileCount;
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void aPlanCarriesTheChangesThatReplicasHaveRetained() throws Exception {
+    revokeKey(ProtocolVersion.LATEST);
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    Path plan = proposePlan("");
+    assertThat(runRecovery("show", 1, "client", plan.toString()).out())
+        .contains("configuration 1 (proposal", "configuration 2 (proposal");
+    String files = plan.toString();
+    for (int member = 0; member < 3; member++) {
+      Path signature = createPath();
+      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      files += " " + signature;
+    }
+    runRecovery("submit", 0, "client", files).assertSuccess();
+
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      TierlogClient client = context.newClient(3, cluster.readClientKey(3)).connect().join();
+      Receipt receipt =
+          client
+              .submit(
+                  new Transfer(new AccountId(3, 0), new AccountId(4, 0), 1, Bytes.EMPTY).toBytes())
+              .receipt()
+              .join();
+      ReceiptFile file = client.proveOutcome(receipt).join().toFile();
+
+      assertThat(
+              new ReceiptVerifier(cluster.getGenesis(), GovernanceCluster.CRYPTO)
+                  .verifyReceipt(file)
+                  .getOutcome())
+          .contains(Outcome.SETTLED);
+      assertThat(file.epochBoundaries().getFirst().checkpoint().listProposals()).hasSize(2);
+      assertThatThrownBy(() -> context.newClient(3, stolenKey).connect().join())
+          .hasMessageContaining("key");
+    }
+    CommandResult.runCommand(
+            "audit --replica 0 --genesis %s --member 0 --key %s/client.key",
+            cluster.getGenesisFile(), cluster.getKeyDirectory(0))
+        .assertSuccess();
+  }
+
+  @Test
+  void aProposerCannotOmitAChangeInTheNameOfTheSigners() throws Exception {
+    revokeKey(ProtocolVersion.LATEST);
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    Path plan = proposePlan("--give-up-changes 1");
+
+    assertThat(signPlan(plan, "").err())
+        .contains("carries the changes [], expected [configuration 1");
+    signPlan(plan, "--give-up-changes 1").assertSuccess();
+  }
+
+  @Test
+  void aSignerThatKnowsOfAChangeRefusesAPlanWithoutIt() throws Exception {
+    revokeKey(ProtocolVersion.LATEST);
+    loseDataDirectories(/* keepsBoundaries= */ false);
+    Path proposal = directory.resolve("proposal-0");
+    String record =
+        "--record "
+            + proposal
+            + ",%1$s-signature-0,%1$s-signature-1,%1$s-signature-2".formatted(proposal);
+    String boundaries = "--boundaries " + directory.resolve("copy-0.chain");
+    Path incomplete = proposePlan("");
+
+    for (String option : List.of(record, boundaries)) {
+      assertThat(signPlan(incomplete, option).err()).contains("expected [configuration 1");
+      assertThat(signPlan(proposePlan(option), "").out()).contains("configuration 1 (proposal");
+    }
+  }
+
+  @Test
+  void aPlanOfVersionFourIsRefusedUnlessItsMembersGiveTheChangesUp() throws Exception {
+    revokeKey(4);
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    assertThat(runRecovery("propose", 0, "client", "--out " + createPath()).err())
+        .contains("needs protocol version 5", "--give-up-changes 1");
+    signPlan(proposePlan("--give-up-changes 1"), "--give-up-changes 1").assertSuccess();
+  }
+
+  private void revokeKey(int protocolVersion) throws IOException {
+    cluster = new GovernanceCluster(directory, protocolVersion);
+    stolenKey = cluster.readClientKey(3);
+    cluster.updateMember(3, "--rotate client --retire-client-keys");
+  }
+
+  private void loseDataDirectories(boolean keepsBoundaries) throws Exception {
+    for (int member : MEMBERS) {
+      cluster.waitUntilActive(member);
+    }
+    MEMBERS.forEach(cluster::stopReplica);
+    for (int member : MEMBERS) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      DataDirectory.format(cluster.getDataDirectory(member), cluster.getGenesis(), member);
+      if (!keepsBoundaries) {
+        Files.move(
+            directory.resolve(
+                "boundaries-" + member + "-" + cluster.getGenesis().computeClusterId().toHex()),
+            directory.resolve("copy-" + member + ".chain"));
+      }
+    }
+    for (int member : MEMBERS) {
+      cluster.startReplica(member);
+    }
+  }
+
+  private Path proposePlan(String options) {
+    Path plan = createPath();
+    runRecovery("propose", 0, "client", (options + " --out " + plan).strip()).assertSuccess();
+    return plan;
+  }
+
+  private CommandResult signPlan(Path plan, String options) {
+    return runRecovery(
+        "sign", 1, "vote", (options + " --out " + createPath() + " " + plan).strip());
+  }
+
+  private Path createPath() {
+    return directory.resolve("file-" + fileCount++);
+  }
+
+  private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {
+    return CommandResult.runCommand(
+        "recovery %s --genesis %s --member %d --key %s/%s.key --give-up-from-index 0 %s",
+        command,
+        cluster.getGenesisFile(),
+        member,
+        cluster.getKeyDirectory(member),
+        keyKind,
+        arguments);
+  }
+}
