@@ -28,3 +28,6 @@ stop it by repeating a dead predecessor's. A nonce's tag covers its epoch, so a 
 
 **Tests.** `ReplacedProcessTest.aProcessThatSignsUnderAPlanIsFencedByItsReplacement` failed for all four members before the fix, in one case with votes of both processes.
 `DiskLossTest.aPlanCoversTheLaterEpochsOfItsTermUntilTheNoncesCommit` violated the earlier invariant.
+
+**Later.** A run with observers, governance and disk loss showed the same false alarm in a lane of the term's second epoch, after tier 2 had committed the process's nonce there.
+The argument does not depend on the tier, so the invariant now accepts a lane's signature too, but only once tier 2 has recovered.

@@ -354,6 +354,7 @@ public final class Engine {
       // Blocks do not queue behind batches, and a keepalive would address every validator.
       nextKeepalive.restart(config.getKeepaliveIntervalMs());
     }
+    nonces.onProposed(proposal);
     voter.addProposal(message);
     return true;
   }

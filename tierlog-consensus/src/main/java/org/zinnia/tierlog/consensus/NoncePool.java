@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -29,6 +30,9 @@ final class NoncePool {
   private final SequencedMap<Slot, Nonce> noncesBySlot = new LinkedHashMap<>();
   private Map.@Nullable Entry<Slot, Nonce> watched;
 
+  /** The nonces that the current leader has proposed since the last commit. */
+  private final Set<Nonce> proposedNonces = new HashSet<>();
+
   /** How often {@link #watched} has been forwarded to the current leader. */
   private int forwardCount;
 
@@ -48,7 +52,17 @@ final class NoncePool {
     noncesBySlot.put(new Slot(sender, request.forwarded()), request.nonce());
   }
 
+  void onProposed(Proposal proposal) {
+    proposedNonces.addAll(proposal.getNonces());
+  }
+
+  /**
+   * Drops the nonces that the last leader has proposed in vain. A running owner asks again, but the
+   * nonce of one that has ended would keep its member's other process from voting in every view.
+   */
   void onViewChange() {
+    removeNonces(proposedNonces);
+    proposedNonces.clear();
     restartWatch();
   }
 
@@ -59,11 +73,16 @@ final class NoncePool {
   }
 
   void onCommitted(Proposal proposal) {
+    proposedNonces.clear();
     if (!proposal.getNonces().isEmpty()) {
-      noncesBySlot.values().removeAll(new HashSet<>(proposal.getNonces()));
-      if (watched != null && proposal.getNonces().contains(watched.getValue())) {
-        watched = null;
-      }
+      removeNonces(new HashSet<>(proposal.getNonces()));
+    }
+  }
+
+  private void removeNonces(Set<Nonce> nonces) {
+    noncesBySlot.values().removeAll(nonces);
+    if (watched != null && nonces.contains(watched.getValue())) {
+      watched = null;
     }
   }
 
@@ -94,7 +113,8 @@ final class NoncePool {
     if (watched == null) {
       return false;
     }
-    if (nextForward.restartIfExpired(config.baseTimeoutMs())) {
+    if (!proposedNonces.contains(watched.getValue())
+        && nextForward.restartIfExpired(config.baseTimeoutMs())) {
       EngineMessage request = createRequest(watched.getValue(), true);
       peers.send(leader, request);
       if (forwardCount > 0

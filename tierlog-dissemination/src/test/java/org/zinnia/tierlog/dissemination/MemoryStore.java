@@ -100,6 +100,14 @@ public final class MemoryStore implements ReplicaStore {
   }
 
   @Override
+  public List<Long> getStartIds() {
+    return List.of();
+  }
+
+  @Override
+  public void claimMark() {}
+
+  @Override
   public long getNonceHeight() {
     return nonceHeight;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -29,6 +30,9 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * docs/reference/recovery.md.
  */
 final class StartRegistry {
+  /** Marks a {@link PeerMessage.StartAnswer} that confirms a notice, and answers no query. */
+  private static final Nonce CONFIRMATION = new Nonce(0, 0);
+
   private final Keyring keys;
   private final EpochChain epochs;
   private final ReplicaStore store;
@@ -41,6 +45,14 @@ final class StartRegistry {
 
   /** Limits the file writes that peers can cause. */
   private final Deadline nextWrite;
+
+  /** The peers that may lack {@link #repeatedNotice}. */
+  private final Set<Integer> unconfirmedPeers = new TreeSet<>();
+
+  private final Deadline nextRepeat;
+
+  /** The notice of the start that has made a stale disk trusted. */
+  private PeerMessage.@Nullable StartNotice repeatedNotice;
 
   private boolean hasUnwrittenProofs;
   private long announcedHeight;
@@ -66,6 +78,7 @@ final class StartRegistry {
     this.proofsByMember = new TreeMap<>(store.readStartProofs());
     this.nextQuery = new Deadline(clock);
     this.nextWrite = new Deadline(clock);
+    this.nextRepeat = new Deadline(clock);
     this.announcedHeight = store.getNonceHeight();
   }
 
@@ -81,10 +94,13 @@ final class StartRegistry {
     }
   }
 
-  /** A false proof harms only its sender. */
+  /** A false proof harms only its sender. A repeated one is confirmed. */
   void onNotice(int sender, PeerMessage.StartNotice notice) {
-    proofsByMember.put(sender, notice.proof());
-    hasUnwrittenProofs = true;
+    if (notice.proof().equals(proofsByMember.put(sender, notice.proof()))) {
+      outbox.send(sender, new PeerMessage.StartAnswer(CONFIRMATION, notice.proof()));
+    } else {
+      hasUnwrittenProofs = true;
+    }
   }
 
   void onQuery(int sender, PeerMessage.StartQuery query) {
@@ -93,6 +109,9 @@ final class StartRegistry {
 
   void onAnswer(int sender, PeerMessage.StartAnswer answer) {
     StartProof proof = answer.proof();
+    if (repeatedNotice != null && repeatedNotice.proof().equals(proof)) {
+      unconfirmedPeers.remove(sender);
+    }
     if (answer.nonce().equals(queryNonce)
         && answeredPeers.add(sender)
         && proof != null
@@ -110,14 +129,20 @@ final class StartRegistry {
     if (store.getNonceHeight() != announcedHeight) {
       announceStart();
     }
+    if (repeatedNotice != null
+        && !unconfirmedPeers.isEmpty()
+        && nextRepeat.restartIfExpired(getTimeoutMs())) {
+      unconfirmedPeers.removeIf(peer -> !epochs.getLatestEpoch().getConfiguration().isActive(peer));
+      outbox.multicast(List.copyOf(unconfirmedPeers), repeatedNotice);
+    }
     if (queryNonce != null && trust.hasUncheckedBlocks()) {
       pollQuery(queryNonce);
     }
   }
 
   /**
-   * Only a disk that has replaced another tells every member, so the start of a whole cluster is
-   * not all-to-all.
+   * Only a disk that has replaced another tells every member, until each has confirmed, so the
+   * start of a whole cluster is not all-to-all.
    */
   private void announceStart() {
     announcedHeight = store.getNonceHeight();
@@ -126,7 +151,8 @@ final class StartRegistry {
         keys.selectKeys(epoch.getConfiguration())
             .replySigner()
             .sign(createMessage(epoch, announcedHeight));
-    PeerMessage notice = new PeerMessage.StartNotice(new StartProof(announcedHeight, signature));
+    PeerMessage.StartNotice notice =
+        new PeerMessage.StartNotice(new StartProof(announcedHeight, signature));
     List<Integer> peers =
         epoch.getCommittees().stream()
             .filter(committee -> hasBeenStale || committee.contains(keys.member()))
@@ -134,7 +160,10 @@ final class StartRegistry {
             .filter(member -> member != keys.member())
             .toList();
     if (hasBeenStale) {
+      repeatedNotice = notice;
       outbox.multicast(peers, notice);
+      unconfirmedPeers.addAll(peers);
+      nextRepeat.restart(getTimeoutMs());
     } else {
       // A proof of a height that a crash has lost would expose the disk that made it.
       syncQueue.runAfterSync(() -> outbox.multicast(peers, notice));

@@ -108,6 +108,16 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
+  public void onRivalProposed(String evidence) {
+    System.getLogger(ReplicaServer.class.getName())
+        .log(
+            Level.WARNING,
+            "another process has started with this member's keys: "
+                + evidence
+                + "; this one does not vote for that block, and gives way if the others certify it");
+  }
+
+  @Override
   public void onDiskStale(String evidence) {
     System.getLogger(ReplicaServer.class.getName())
         .log(

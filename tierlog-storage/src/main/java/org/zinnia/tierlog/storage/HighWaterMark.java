@@ -17,16 +17,25 @@ final class HighWaterMark {
   /** The directory has the id in the name of an empty file, where no damaged byte can lose it. */
   private static final String ID_FILE_PREFIX = "mark-id-";
 
+  /**
+   * How far each start raises the safety version. A frozen process that wakes after another has
+   * taken the mark over appends records until its next sync fails, but never this many.
+   */
+  private static final long START_VERSION_INCREMENT = 1L << 32;
+
   private final MarkStorage storage;
   private final Disk disk;
   private final Optional<String> mismatch;
   private final long id;
+  private final long startVersion;
 
   /** The mark that names this directory, or null while none does. */
   private @Nullable Mark ownMark;
 
   /** The safety version of the log at its last sync that the mark has followed. */
   private long loggedVersion;
+
+  private volatile boolean isClaimed;
 
   /**
    * Compares the mark with a directory whose log ends at {@code endPosition} with {@code safety}.
@@ -43,6 +52,17 @@ final class HighWaterMark {
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
     this.id = ownMark == null ? storage.drawId() : ownMark.id();
     this.loggedVersion = ownMark == null ? -1 : ownMark.safetyVersion();
+    this.startVersion = ownMark == null ? 0 : ownMark.safetyVersion() + START_VERSION_INCREMENT;
+  }
+
+  /** Returns the lowest safety version that the log must store before its replica starts. */
+  long getStartVersion() {
+    return startVersion;
+  }
+
+  /** Has the next change of the safety state take the mark over, although the disk is untrusted. */
+  void claimMark() {
+    isClaimed = true;
   }
 
   /** Returns the id that the log must store before its replica starts. */
@@ -64,8 +84,8 @@ final class HighWaterMark {
   }
 
   /**
-   * A directory takes over the mark only once its replica may sign, so a start on the wrong
-   * directory leaves the right one valid.
+   * A directory takes over the mark only once its replica may sign or be promoted, so a start on
+   * the wrong directory leaves the right one valid.
    */
   synchronized void advanceMark(long safetyVersion, long logPosition, SafetyState latest) {
     Mark next =
@@ -75,7 +95,7 @@ final class HighWaterMark {
                 id,
                 Math.max(safetyVersion, ownMark.safetyVersion()),
                 Math.max(logPosition, ownMark.logPosition()));
-    if (ownMark == null && !latest.marker().equals(RecoveryMarker.BOTH)) {
+    if (ownMark == null && (isClaimed || !latest.marker().equals(RecoveryMarker.BOTH))) {
       storage.writeMark(next);
       ownMark = next;
       listIdFiles().forEach(disk::deleteFile);

@@ -30,6 +30,6 @@ public interface MarkStorage {
   /** Replaces the mark durably. */
   void writeMark(Mark mark);
 
-  /** Returns an id that no earlier mark of this replica has had. */
+  /** Returns an id that no earlier mark or start of this replica has had. */
   long drawId();
 }

@@ -240,7 +240,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public void attachMark(MarkStorage storage) {
     followMark(
         new HighWaterMark(
-            storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ false));
+            storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ false),
+        storage.drawId());
   }
 
   /**
@@ -276,7 +277,7 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
         new HighWaterMark(
             storage, disk, state.getSafetyState(), openedPosition, /* isMigration= */ true);
     if (migrated.getMismatch().isEmpty()) {
-      followMark(migrated);
+      followMark(migrated, storage.drawId());
     }
     return migrated.getMismatch();
   }
@@ -307,14 +308,11 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     sync();
   }
 
-  private void followMark(HighWaterMark attached) {
+  private void followMark(HighWaterMark attached, long startId) {
     mark = attached;
-    SafetyState safety = state.getSafetyState();
     applyMismatch(mark);
 
-    if (safety.markId() != mark.getId()) {
-      appendRecord(new SafetyEntry(state.getSafetyState().withMarkId(mark.getId())));
-    }
+    appendRecord(new SafetyEntry(state.getSafetyState().withStart(mark, startId)));
     sync();
   }
 
@@ -522,6 +520,19 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   @Override
   public long getDirectoryId() {
     return state.getSafetyState().markId();
+  }
+
+  @Override
+  public List<Long> getStartIds() {
+    return state.getSafetyState().startIds();
+  }
+
+  @Override
+  public void claimMark() {
+    if (mark != null) {
+      mark.claimMark();
+      appendRecoveryMarker(state.getSafetyState().marker());
+    }
   }
 
   @Override

@@ -43,10 +43,13 @@ class SafetyFilesTest {
     assertThat(store.syncSafetyState().safetyPosition()).isEqualTo(store.getAppendedPosition());
 
     assertThat(observed.getLogBytesWritten()).isEqualTo(writtenBytes);
+    long syncedVersion = store.getSafetyVersion();
     for (int restart = 0; restart < 2; restart++) {
       disk.cutPower(random);
-      SegmentStore reopened = openWithMark(disk);
-      assertThat(reopened.getSafetyVersion()).isEqualTo(store.getSafetyVersion());
+      SegmentStore reopened = openStore(disk, StoreOptions.DEFAULT);
+      assertThat(reopened.getSafetyVersion()).isEqualTo(syncedVersion);
+      reopened.attachMark(mark);
+      syncedVersion = reopened.getSafetyVersion();
       RecoveredState recovered = reopened.getRecoveredState();
       assertThat(recovered.marker()).isEqualTo(RecoveryMarker.NONE);
       assertThat(recovered.engineStates()).isEqualTo(model.getAppended(EngineState.class));

@@ -70,4 +70,9 @@ public interface ReplicaListener {
 
   /** Reports that {@code evidence} has shown a trusted data directory to be old. */
   default void onDiskStale(String evidence) {}
+
+  /**
+   * Reports that the replica abstains, because a block would admit another process of its member.
+   */
+  default void onRivalProposed(String evidence) {}
 }

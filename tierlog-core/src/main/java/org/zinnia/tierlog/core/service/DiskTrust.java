@@ -10,6 +10,8 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetyStore;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -47,6 +49,8 @@ public final class DiskTrust {
   private boolean hasUncheckedBlocks;
   private boolean isFenced;
   private boolean ignoresRivals;
+  private boolean hasClaimedMark;
+  private StartNonces.@Nullable Rival reportedRival;
 
   public DiskTrust(
       Keyring keys,
@@ -58,7 +62,7 @@ public final class DiskTrust {
       RecoveryMarker marker) {
     this.self = keys.member();
     this.epochs = epochs;
-    this.nonces = new StartNonces(keys, epochs, store.getDirectoryId());
+    this.nonces = new StartNonces(keys, epochs, store.getDirectoryId(), store.getStartIds());
     this.store = store;
     this.syncQueue = syncQueue;
     this.listener = listener;
@@ -107,7 +111,28 @@ public final class DiskTrust {
         .forEach(nonce -> onRival(block, nonces.findRival(block, nonce)));
   }
 
-  /** Does the same before {@code batch} is appended. */
+  /**
+   * Returns whether {@link #inspectBlock} would stop this process. Until a quorum has certified
+   * such a block, the process need only treat it as not received: the later one cannot sign before
+   * the block commits, and may have ended.
+   */
+  public boolean hasLaterStart(Proposal block) {
+    for (Nonce nonce : block.listNoncesWithPromotion()) {
+      StartNonces.Rival rival = nonces.findRival(block, nonce);
+      if (rival != null
+          && isLater(rival)
+          && (isFencedBy(block) || (!rival.isPredecessor() && isTopLayerTrusted()))) {
+        if (!rival.equals(reportedRival)) {
+          reportedRival = rival;
+          listener.onRivalProposed(describeEvidence(block));
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Does what {@link #inspectBlock} does before {@code batch} is appended. */
   public void inspectBatch(Proposal batch) {
     for (Nonce nonce : batch.getNonces()) {
       onRival(batch, nonces.findRivalInLane(batch, store.getCommittedHeight(), nonce));
@@ -122,6 +147,31 @@ public final class DiskTrust {
     if (!isUnchecked && topLayerStage != RecoveryStage.NONCE_COMMITTED) {
       // It now sends a nonce that fences any other process, so evidence of one must not fence both.
       hasCommittedNonce = false;
+    }
+  }
+
+  /** Reports that this process has no vote, and may now be promoted. */
+  public void onReadyForPromotion() {
+    if (!hasClaimedMark && !isTopLayerTrusted()) {
+      hasClaimedMark = true;
+      store.claimMark();
+      syncQueue.runAfterSync(() -> {});
+    }
+  }
+
+  /**
+   * Reports the boundary that ends the current epoch, in which this process has no vote. If that
+   * promotes an earlier process of this directory, the directory has all that its site has signed
+   * since, and earlier epochs no longer matter.
+   */
+  public void onBoundaryWithoutVote(Checkpoint boundary) {
+    ConfigurationChange change = boundary.getConfigurationChange();
+    Nonce nonce = change == null ? null : change.getNoncesByPromotedMember().get(self);
+    if (nonce != null && !isIntact() && !isFenced) {
+      StartNonces.Rival rival = nonces.findRival(boundary, nonce);
+      if (rival != null && rival.isPredecessor()) {
+        setMarker(RecoveryMarker.NONE);
+      }
     }
   }
 
@@ -205,20 +255,33 @@ public final class DiskTrust {
   }
 
   private void onRival(Proposal proposal, StartNonces.@Nullable Rival rival) {
-    if (rival != null && rival.baseHeight() >= store.getNonceHeight() && !ignoresRivals) {
+    if (rival != null && isLater(rival)) {
       long epoch = proposal.getEngine().epoch();
       rivalBaseHeight = Math.max(epoch == rivalEpoch ? rivalBaseHeight : -1, rival.baseHeight());
       rivalEpoch = epoch;
-      String evidence =
-          "proposal %d of %s has the nonce of a later start"
-              .formatted(proposal.getHeight(), proposal.getEngine());
-      // A nonce's tag covers its epoch, so one of a later term was drawn after the plan.
-      if (topLayerStage == RecoveryStage.CERTIFICATE_ASSUMED && getTerm(epoch) > termBeforePlan) {
-        fenceProcess(evidence);
+      if (isFencedBy(proposal)) {
+        fenceProcess(describeEvidence(proposal));
       } else {
-        onLaterStart(evidence, rival.hasOtherDirectory());
+        onLaterStart(describeEvidence(proposal), !rival.isPredecessor());
       }
     }
+  }
+
+  private boolean isLater(StartNonces.Rival rival) {
+    return rival.baseHeight() >= store.getNonceHeight() && !ignoresRivals;
+  }
+
+  /** Returns whether the nonce of a later start in {@code proposal} ends this process. */
+  private boolean isFencedBy(Proposal proposal) {
+    // A nonce's tag covers its epoch, so one of a later term was drawn after the plan.
+    return hasCommittedNonce
+        || (topLayerStage == RecoveryStage.CERTIFICATE_ASSUMED
+            && getTerm(proposal.getEngine().epoch()) > termBeforePlan);
+  }
+
+  private static String describeEvidence(Proposal proposal) {
+    return "proposal %d of %s has the nonce of a later start"
+        .formatted(proposal.getHeight(), proposal.getEngine());
   }
 
   private long getTerm(long epoch) {

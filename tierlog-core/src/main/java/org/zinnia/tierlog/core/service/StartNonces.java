@@ -1,11 +1,14 @@
 package org.zinnia.tierlog.core.service;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.SafetyStore;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Domain;
@@ -18,8 +21,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <pre>
  * 24 bits  the low bits of the base height: the drawer's committed height
- * 32 bits  random
- * 16 bits  a tag of the drawer's data directory
+ * 16 bits  random
+ * 32 bits  a tag of the drawer's start id, which only its data directory records
  * 56 bits  a tag of all that, the whole base height and the epoch, which needs the reply key
  * </pre>
  */
@@ -27,38 +30,62 @@ final class StartNonces {
   private static final int HEIGHT_SHIFT = 40;
   private static final long HEIGHT_MASK = (1L << (Long.SIZE - HEIGHT_SHIFT)) - 1;
 
-  /** The directory's tag is the last byte of each half of a nonce. */
-  private static final long DIRECTORY_MASK = 0xFF;
+  /**
+   * The start's tag is the last three bytes of a nonce's high half, and the last of its low half.
+   */
+  private static final long HIGH_TAG_MASK = 0xFFFFFF;
+
+  private static final long LOW_TAG_MASK = 0xFF;
+
+  /** Release 0.4.0 had a shorter tag, of the directory's id. */
+  private static final long RELEASED_HIGH_TAG_MASK = 0xFF;
 
   private final Keyring keys;
   private final EpochChain epochs;
   private final long directoryId;
+  private final List<Long> startIds;
   private final Set<Nonce> ownNonces = new HashSet<>();
   private final Set<Nonce> recordedNonces = new HashSet<>();
   private long secretEpoch = -1;
   private Bytes secret = Bytes.EMPTY;
 
-  /** What a nonce of another process of this member says of that process. */
-  record Rival(long baseHeight, boolean hasOtherDirectory) {}
+  /**
+   * What a nonce of another process of this member says of that process.
+   *
+   * @param isPredecessor whether it has run on this very directory, which thus has its signatures
+   */
+  record Rival(long baseHeight, boolean isPredecessor) {}
 
-  StartNonces(Keyring keys, EpochChain epochs, long directoryId) {
+  /** Takes {@code directoryId} and {@code startIds} as {@link SafetyStore} returns them. */
+  StartNonces(Keyring keys, EpochChain epochs, long directoryId, List<Long> startIds) {
     this.keys = keys;
     this.epochs = epochs;
     this.directoryId = directoryId;
+    // A store without a mark records no start.
+    this.startIds = startIds.isEmpty() ? List.of(directoryId) : startIds;
   }
 
   Nonce drawNonce(long epoch, long baseHeight, RandomGenerator random) {
     selectEpoch(epoch);
-    long prefix =
-        (baseHeight << HEIGHT_SHIFT) | (Integer.toUnsignedLong(random.nextInt()) << Byte.SIZE);
-    Nonce nonce = addMemberTag(addDirectoryTag(new Nonce(prefix, 0)), baseHeight);
-    ownNonces.add(nonce);
+    Nonce nonce;
+    do {
+      long prefix =
+          (baseHeight << HEIGHT_SHIFT) | (Integer.toUnsignedLong(random.nextInt()) << Byte.SIZE);
+      nonce =
+          addMemberTag(
+              addStartTag(new Nonce(prefix, 0), startIds.getLast(), HIGH_TAG_MASK), baseHeight);
+    } while (!ownNonces.add(nonce));
     return nonce;
   }
 
   /** Returns null unless another process of this member drew {@code nonce} of {@code block}. */
   @Nullable Rival findRival(Proposal block, Nonce nonce) {
     return decodeRival(block.getEngine().epoch(), block.getHeight() - 1, nonce);
+  }
+
+  /** Does the same for the block of {@code checkpoint}. */
+  @Nullable Rival findRival(Checkpoint checkpoint, Nonce nonce) {
+    return decodeRival(checkpoint.epoch(), checkpoint.height() - 1, nonce);
   }
 
   /**
@@ -73,7 +100,7 @@ final class StartNonces {
     long baseHeight =
         maxBaseHeight - ((maxBaseHeight - (nonce.high() >>> HEIGHT_SHIFT)) & HEIGHT_MASK);
     return !ownNonces.contains(nonce) && nonce.equals(addMemberTag(nonce, baseHeight))
-        ? new Rival(baseHeight, !nonce.equals(addDirectoryTag(nonce)))
+        ? new Rival(baseHeight, startIds.stream().anyMatch(id -> hasStartTag(nonce, id)))
         : null;
   }
 
@@ -82,17 +109,23 @@ final class StartNonces {
     return findRival(block, nonce) != null && recordedNonces.add(nonce);
   }
 
-  private Nonce addDirectoryTag(Nonce nonce) {
-    long prefix = nonce.high() & ~DIRECTORY_MASK;
+  private boolean hasStartTag(Nonce nonce, long startId) {
+    return nonce.equals(addStartTag(nonce, startId, HIGH_TAG_MASK))
+        || (startId == directoryId
+            && nonce.equals(addStartTag(nonce, startId, RELEASED_HIGH_TAG_MASK)));
+  }
+
+  private static Nonce addStartTag(Nonce nonce, long startId, long highMask) {
+    long prefix = nonce.high() & ~highMask;
     long tag =
-        Domain.START_NONCE.computeHash(out -> out.writeLong(directoryId).writeLong(prefix)).word0();
+        Domain.START_NONCE.computeHash(out -> out.writeLong(startId).writeLong(prefix)).word0();
     return new Nonce(
-        prefix | (tag & DIRECTORY_MASK),
-        (nonce.low() & ~DIRECTORY_MASK) | ((tag >>> Byte.SIZE) & DIRECTORY_MASK));
+        prefix | (tag & highMask),
+        (nonce.low() & ~LOW_TAG_MASK) | ((tag >>> Long.bitCount(highMask)) & LOW_TAG_MASK));
   }
 
   private Nonce addMemberTag(Nonce nonce, long baseHeight) {
-    Nonce untagged = new Nonce(nonce.high(), nonce.low() & DIRECTORY_MASK);
+    Nonce untagged = new Nonce(nonce.high(), nonce.low() & LOW_TAG_MASK);
     long tag =
         Domain.START_NONCE
             .computeHash(
@@ -102,7 +135,7 @@ final class StartNonces {
                         .write(untagged)
                         .writeLong(baseHeight))
             .word0();
-    return new Nonce(untagged.high(), untagged.low() | (tag & ~DIRECTORY_MASK));
+    return new Nonce(untagged.high(), untagged.low() | (tag & ~LOW_TAG_MASK));
   }
 
   private void selectEpoch(long number) {

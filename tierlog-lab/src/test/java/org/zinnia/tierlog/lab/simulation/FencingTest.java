@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -91,6 +92,24 @@ class FencingTest {
         .containsExactlyInAnyOrder(0, 1);
     getMachine(1).killProcess();
     commitBlocks(8);
+  }
+
+  /** Bug 1172. */
+  @Test
+  void theReplacementRemainsIfItsFirstStartNoticeIsLost() {
+    AtomicInteger noticeCount = new AtomicInteger();
+    wakeReplacedProcessBySnapshot(
+        /* endsEpoch= */ true,
+        dropSentMessages(
+            message ->
+                message instanceof PeerMessage.StartNotice && noticeCount.getAndIncrement() == 0));
+
+    isDropped = _ -> false;
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(Fixtures.getMachines(cluster, 3, 4))
+        .map(Machine::getFenceCount)
+        .containsExactly(1, 0);
   }
 
   /** Bug 451. */
@@ -229,6 +248,7 @@ class FencingTest {
             message instanceof PeerMessage.StartAnswer
                 || (getMachine(3).getLog().getSpans().size() == 1
                     ? message instanceof PeerMessage.BlockResponse
+                        || message instanceof PeerMessage.BatchDelivery
                     : message instanceof PeerMessage.Sync);
     heal.run();
     waitUntil(() -> getMachine(3).getLog().getSpans().size() == 2);

@@ -9,11 +9,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -22,6 +23,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
@@ -41,6 +43,11 @@ class ReplacedProcessTest {
 
   /** The member whose nonce requests the members' first hosts drop, or -1. */
   private int censoredMember = -1;
+
+  /** The machine whose nonces the members' first hosts drop, and those nonces. */
+  private @Nullable Machine silencedMachine;
+
+  private final Set<Nonce> silencedNonces = new HashSet<>();
 
   /** Bug 228. */
   @ParameterizedTest(name = "memberCount={0}, receivesBlocks={1}")
@@ -104,10 +111,8 @@ class ReplacedProcessTest {
     commitBlocks(16);
   }
 
+  /** Bug 1055. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1055: a proposed nonce fences the live process, and marks its disk",
-      withExceptions = AssertionError.class)
   void aBareQuorumGoesOnAfterAStrayProcessHasEnded() {
     startCluster(4, 2);
     getMachine(3).killProcess();
@@ -122,6 +127,83 @@ class ReplacedProcessTest {
     live.startProcess();
 
     commitBlocks(16);
+  }
+
+  /** Bug 1055. Each member is in turn the leader, a later leader, or neither. */
+  @ParameterizedTest(name = "member={0}, isRestarted={1}")
+  @CsvSource({
+    "0, false",
+    "1, false",
+    "2, false",
+    "3, false",
+    "0, true",
+    "1, true",
+    "2, true",
+    "3, true"
+  })
+  void aStrayProcessThatNoQuorumAdmitsLeavesTheLiveOneRunningAndTrusted(
+      int member, boolean isRestarted) {
+    startCluster(4, member);
+    getMachine((member + 1) % 4).killProcess();
+    commitBlocks(8);
+    Machine live = getMachine(member);
+    Machine stray = getMachine(4);
+    restartOnEmptyDisks(List.of(stray));
+    assertThat(stray.getStatus().isActive()).isFalse();
+
+    stray.killProcess();
+    assertThat(live.getFenceCount()).isZero();
+    if (isRestarted) {
+      live.killProcess();
+      live.startProcess();
+    }
+
+    new ProgressResumes(cluster).waitUntilSaved();
+    commitBlocks(16);
+    assertThat(live.getFenceCount()).isZero();
+  }
+
+  /** Bug 1170: the clone's nonce names the original's data directory. */
+  @ParameterizedTest(name = "member={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aProcessThatHasResumedByARollCallSignsNothingBesideItsClone(int member) {
+    startCluster(4, member);
+    Machine original = getMachine(member);
+    Machine clone = getMachine(4);
+    List<Machine> machines = cluster.getMachines().subList(0, 4);
+    silencedMachine = original;
+    machines.forEach(Machine::cutPower);
+    machines.forEach(Machine::startProcess);
+    machines.forEach(this::waitUntilActive);
+    commitBlocks(8);
+
+    clone.cloneMachine(original);
+    clone.startProcess();
+    waitUntil(() -> clone.getStatus().isActive());
+    List<VoteStatement> laterVotes = recordVotes(original, clone.getLog().getCommittedHeight());
+    cluster.getScheduler().runFor(STALL_MS);
+
+    assertThat(laterVotes).as("votes of the original while both run").isEmpty();
+    assertThat(Stream.of(original, clone))
+        .filteredOn(machine -> machine.getStatus() != null && machine.getStatus().isActive())
+        .hasSize(1);
+  }
+
+  /** Bug 1170: the nonces of a directory's own earlier processes are no evidence against it. */
+  @Test
+  void aBareQuorumResumesAfterRestartsThatLeaveNoncesUncommitted() {
+    startCluster(4);
+    getMachine(3).killProcess();
+    List<Machine> quorum = cluster.getMachines().subList(0, 3);
+
+    for (int uptimeMs = 0; uptimeMs < 3000; uptimeMs += 20) {
+      quorum.forEach(Machine::cutPower);
+      quorum.forEach(Machine::startProcess);
+      cluster.getScheduler().runFor(uptimeMs);
+    }
+
+    quorum.forEach(this::waitUntilActive);
+    commitBlocks(8);
   }
 
   /** Bug 231: the only peers that answer have lost the replacement's claim. */
@@ -241,19 +323,8 @@ class ReplacedProcessTest {
     replacement.wipeDisk();
     replacement.startProcess();
     waitUntil(() -> replacement.getStatus().isActive());
-    long takeoverHeight = replacement.getLog().getCommittedHeight();
-    List<VoteStatement> laterVotes = new ArrayList<>();
-    cluster.addObserver(
-        new Observer() {
-          @Override
-          public void onSignatureSent(Machine machine, Statement statement) {
-            if (machine.equals(earlier)
-                && statement instanceof VoteStatement vote
-                && vote.proposal().height() >= takeoverHeight) {
-              laterVotes.add(vote);
-            }
-          }
-        });
+    List<VoteStatement> laterVotes =
+        recordVotes(earlier, replacement.getLog().getCommittedHeight());
 
     censoredMember = member;
     heal.run();
@@ -265,15 +336,32 @@ class ReplacedProcessTest {
     assertThat(replacement.getFenceCount()).isZero();
   }
 
+  /** Returns a growing list of the votes of {@code voter} from {@code firstHeight} on. */
+  private List<VoteStatement> recordVotes(Machine voter, long firstHeight) {
+    List<VoteStatement> votes = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onSignatureSent(Machine machine, Statement statement) {
+            if (machine.equals(voter)
+                && statement instanceof VoteStatement vote
+                && vote.proposal().height() >= firstHeight) {
+              votes.add(vote);
+            }
+          }
+        });
+    return votes;
+  }
+
   /** Each of {@code movingMembers} gets a second machine, which is not started. */
   private void startCluster(int memberCount, int... movingMembers) {
     ServerHooks hooks =
         new ServerHooks() {
           @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
-            if (sender == censoredMember
-                && message.getMessage()
-                    instanceof PeerMessage.Agreement(EngineMessage.NonceRequest _)) {
+            if (message.getMessage()
+                    instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
+                && (sender == censoredMember || silencedNonces.contains(request.nonce()))) {
               return false;
             }
             return !(message.getMessage() instanceof PeerMessage.Scoped scoped
@@ -290,6 +378,18 @@ class ReplacedProcessTest {
               new ClusterSpec.MachineSpec(movingMembers[index], ServerHooks.NONE, true));
     }
     cluster = new Cluster(spec, Fixtures.SEED);
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (machine.equals(silencedMachine)
+                && message instanceof PeerMessage.Agreement(EngineMessage.NonceRequest request)
+                && !request.forwarded()) {
+              silencedNonces.add(request.nonce());
+            }
+          }
+        });
     cluster.getMachines().subList(0, memberCount).forEach(Machine::startProcess);
     cluster.addClient(new StreamId(0, 0), 100, 0);
     commitBlocks(8);

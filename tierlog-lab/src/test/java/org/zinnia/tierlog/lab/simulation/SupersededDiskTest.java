@@ -246,7 +246,7 @@ class SupersededDiskTest {
         .subList(memberCount - Quorums.getQuorum(memberCount), memberCount)
         .forEach(Machine::startProcess);
 
-    assertEveryLogHas(committed);
+    assertThat(assertEveryLogHas(committed)).as("needs a plan").isFalse();
   }
 
   /** Bug 2: it used to vote once its committee had answered. */
@@ -312,9 +312,9 @@ class SupersededDiskTest {
 
   /**
    * A rolled-back machine that meets its own vote abstains, so the log may wait for the other
-   * machines, or for a plan.
+   * machines, or for a plan. Returns whether it took a plan.
    */
-  private void assertEveryLogHas(Proposal committed) {
+  private boolean assertEveryLogHas(Proposal committed) {
     cluster.getScheduler().runFor(STALL_MS);
     assertThat(cluster.getMachines())
         .filteredOn(
@@ -327,11 +327,12 @@ class SupersededDiskTest {
                 machine.getLog().readBlock(committed.getHeight()).proposal().equals(committed));
 
     cluster.getMachines().forEach(Machine::startProcess);
-    new SimulatedOperators(cluster).recoverTopLayer();
+    boolean needsPlan = new SimulatedOperators(cluster).recoverTopLayer();
     assertThat(cluster.getMachines())
         .allMatch(
             machine ->
                 machine.getLog().readBlock(committed.getHeight()).proposal().equals(committed));
+    return needsPlan;
   }
 
   /** Starts three committees of four, of which any two are a bare quorum. */

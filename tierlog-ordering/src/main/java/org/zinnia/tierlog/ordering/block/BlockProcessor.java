@@ -233,7 +233,8 @@ final class BlockProcessor {
   }
 
   /**
-   * Returns the block's fault, or null if it is now held or still waits for batches or execution.
+   * Returns the block's fault, or null if it is now held or still waits for batches, execution or a
+   * certificate.
    */
   private @Nullable String tryValidate(BlockInbox.Entry entry, Predicate<Proposal> isCertified) {
     Proposal proposal = entry.proposal;
@@ -253,6 +254,11 @@ final class BlockProcessor {
       }
       entry.stage = BlockInbox.Stage.HEADER_VALID;
       clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
+    }
+    if (entry.source != BlockInbox.Source.STORE
+        && diskTrust.hasLaterStart(proposal)
+        && !isCertified.test(proposal)) {
+      return null;
     }
     long executedHeight = block.checkpoint().executedHeight();
     boolean repeatsState = executedHeight == parent.checkpoint().executedHeight();

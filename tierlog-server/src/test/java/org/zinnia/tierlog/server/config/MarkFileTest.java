@@ -71,6 +71,25 @@ class MarkFileTest {
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 1171: its log becomes longer than the mark before a sync reveals the takeover. */
+  @Test
+  void distrustsADirectoryWhoseFrozenProcessHasAppendedAfterATakeover() throws IOException {
+    SegmentStore frozen =
+        SegmentStore.open(
+            new FileDisk(root.resolve("host/var/data")), Hash.ZERO, 0, StoreOptions.DEFAULT);
+    frozen.attachMark(openMark("host", "data"));
+    copyTree("host/var/data", "host/var/next");
+    assertThat(runReplica("host", "next")).isEqualTo(RecoveryMarker.NONE);
+
+    for (int count = 0; count < 100; count++) {
+      frozen.appendRecoveryMarker(RecoveryMarker.NONE);
+    }
+    assertThatThrownBy(frozen::sync).hasMessageContaining("taken over the high-water mark");
+    frozen.close();
+
+    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
   @Test
   void distrustsACopyFromBeforeTheFirstStart() throws IOException {
     copyTree("host/var/data", "host/var/backup");

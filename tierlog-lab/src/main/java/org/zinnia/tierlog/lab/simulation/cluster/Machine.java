@@ -327,6 +327,12 @@ public final class Machine {
     mark.restoreMark(backupMark);
   }
 
+  /** Replaces the disk and the mark by a snapshot of those of {@code original}, which may run. */
+  public void cloneMachine(Machine original) {
+    replaceDisk(original.disk.copy(), DiskLoss.ROLLED_BACK);
+    mark.restoreMark(original.mark.readMark());
+  }
+
   public void setClockSkewMs(long skewMs) {
     clockSkewMs = skewMs;
   }

@@ -98,6 +98,16 @@ record ObservedStore(ReplicaStore store, Machine machine, @Nullable BatchCache c
   }
 
   @Override
+  public List<Long> getStartIds() {
+    return store.getStartIds();
+  }
+
+  @Override
+  public void claimMark() {
+    store.claimMark();
+  }
+
+  @Override
   public long getNonceHeight() {
     return store.getNonceHeight();
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
@@ -44,6 +45,9 @@ public final class RecoversBeforeSigning implements Invariant {
   /** For a machine that has lost its data, the engines in which its nonce has committed since. */
   private final Map<Machine, Set<EngineId>> enginesSinceLoss = new HashMap<>();
 
+  /** The nonces with which a machine has asked for its promotion since it last lost its data. */
+  private final Map<Machine, Set<Nonce>> promotionNonces = new HashMap<>();
+
   /**
    * One process, with the engines in which it is known to have recovered, the members that have
    * answered a roll call since it started, and the plans that name it.
@@ -65,6 +69,7 @@ public final class RecoversBeforeSigning implements Invariant {
       enginesSinceLoss.remove(machine);
     } else {
       enginesSinceLoss.put(machine, new HashSet<>());
+      promotionNonces.remove(machine);
     }
   }
 
@@ -99,9 +104,9 @@ public final class RecoversBeforeSigning implements Invariant {
               _,
               MemberRecord(int member, _, SiteSwitch(Nonce nonce), _, _))
           when member == machine.getMember() ->
-          getIncarnation(machine).nonces().add(nonce);
+          recordPromotionRequest(machine, nonce);
       case PeerMessage.PromotionRequest request ->
-          getIncarnation(machine).nonces().add(request.promotion().nonce());
+          recordPromotionRequest(machine, request.promotion().nonce());
       case PeerMessage.Agreement(EngineMessage.RollCallAnswer answer) ->
           recordAnswer(machine, answer.getEngine());
       // An aggregator's answer to itself is not sent.
@@ -109,6 +114,11 @@ public final class RecoversBeforeSigning implements Invariant {
           recordAnswer(machine, call.getEngine());
       default -> {}
     }
+  }
+
+  private void recordPromotionRequest(Machine machine, Nonce nonce) {
+    getIncarnation(machine).nonces().add(nonce);
+    promotionNonces.computeIfAbsent(machine, _ -> new HashSet<>()).add(nonce);
   }
 
   private void recordAnswer(Machine machine, EngineId engine) {
@@ -185,7 +195,8 @@ public final class RecoversBeforeSigning implements Invariant {
 
   /**
    * A plan covers its term's rounds after the first, up to that term's first epoch. An epoch can
-   * end without the process's nonce, so in tier 2 it also covers the later epochs of the same term.
+   * end without the process's nonce, so it also covers the later epochs of the same term: in tier
+   * 2, and in a lane once tier 2 has recovered.
    */
   private boolean isCoveredByPlan(Machine machine, Statement statement) {
     View view = getView(statement);
@@ -200,7 +211,12 @@ public final class RecoversBeforeSigning implements Invariant {
             .anyMatch(
                 plan ->
                     (previousTerm < plan.term() && plan.term() <= view.getTerm())
-                        || (statement.engine().isTopLayer() && plan.term() == view.getTerm()));
+                        || (plan.term() == view.getTerm()
+                            && (statement.engine().isTopLayer()
+                                || hasRecovered(
+                                    machine,
+                                    new EngineId(
+                                        statement.engine().epoch(), EngineId.TOP_LAYER)))));
   }
 
   private boolean mayResumeLane(Machine machine, Statement statement) {
@@ -219,7 +235,21 @@ public final class RecoversBeforeSigning implements Invariant {
 
   private boolean isDiskTrusted(Machine machine, EngineId engine) {
     Set<EngineId> sinceLoss = enginesSinceLoss.get(machine);
-    return sinceLoss == null || covers(sinceLoss, engine);
+    return sinceLoss == null
+        || covers(sinceLoss, engine)
+        || isDiskPromoted(machine, engine.epoch());
+  }
+
+  private boolean isDiskPromoted(Machine machine, long lastEpoch) {
+    Set<Nonce> nonces = promotionNonces.get(machine);
+    return nonces != null
+        && LongStream.rangeClosed(1, lastEpoch)
+            .mapToObj(
+                epoch -> cluster.getEpoch(epoch).getStartCheckpoint().getConfigurationChange())
+            .filter(Objects::nonNull)
+            .anyMatch(
+                change ->
+                    nonces.contains(change.getNoncesByPromotedMember().get(machine.getMember())));
   }
 
   private static View getView(Statement statement) {
