@@ -68,13 +68,38 @@ final class ReplicaConnections {
     return call;
   }
 
-  /** Makes one attempt of a unary call. */
+  /**
+   * Makes one attempt of a unary call. An HSM holds the event loop while it signs, so a call with a
+   * new token starts after the tasks that are already queued, which may sign for other replicas.
+   */
   <Q, R> CompletableFuture<R> callUnary(
       int replica, MethodDescriptor<Q, R> method, Q request, long timeoutMs) {
-    CompletableFuture<R> response = new CompletableFuture<>();
     if (isClosed) {
       return CompletableFuture.failedFuture(TierlogException.createClosed());
     }
+    CompletableFuture<R> response = new CompletableFuture<>();
+    ClientToken previous = tokens.get(replica);
+    if (getToken(replica).equals(previous)) {
+      startUnary(replica, method, request, timeoutMs, response);
+    } else {
+      loop.execute(
+          () -> {
+            try {
+              startUnary(replica, method, request, timeoutMs, response);
+            } catch (RuntimeException e) {
+              response.completeExceptionally(e);
+            }
+          });
+    }
+    return response;
+  }
+
+  private <Q, R> void startUnary(
+      int replica,
+      MethodDescriptor<Q, R> method,
+      Q request,
+      long timeoutMs,
+      CompletableFuture<R> response) {
     ClientCall<Q, R> call =
         startCall(
             replica,
@@ -95,7 +120,6 @@ final class ReplicaConnections {
             });
     call.sendMessage(request);
     call.halfClose();
-    return response;
   }
 
   /**
