@@ -50,6 +50,9 @@ class LostKeyTest {
     generateKeys(ProtocolVersion.ENCRYPTION_KEYS - 1);
 
     updateKeys("--client-key-uri pkcs11:token=bank").assertInvalidInput("--rotate decryption");
+    // Bug 1129: no gateway could start with that directory before the proposal.
+    updateKeys("--client-key-uri pkcs11:token=bank --rotate decryption")
+        .assertInvalidInput("only --rotate decryption");
   }
 
   private Path generateKeys(int protocolVersion) throws IOException {

@@ -144,8 +144,8 @@ public final class KeyGenerator {
     if (changes.contains(KeyChange.ADD_CLIENT_KEY)) {
       checkKeyExists(sourceDirectory, Kind.CLIENT, changes);
       Checks.checkArgument(
-          clientKeyUri == null || clientKeys.getEncryptionKey() != null,
-          "the member has no decryption key, and a key in an HSM cannot decrypt. First run keygen with --rotate decryption, and restart the gateways with that key before the proposal");
+          clientKeyUri == null || source.encryptionKey() != null,
+          "the member has no decryption key, and a key in an HSM cannot decrypt. First run keygen with only --rotate decryption, restart the gateways with that key, and have that proposal ordered");
       clientKeys.addClientKey(clientKeyUri);
     }
     if (changes.contains(KeyChange.RETIRE_CLIENT_KEYS)) {
