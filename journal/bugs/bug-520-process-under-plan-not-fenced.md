@@ -22,7 +22,7 @@ voted in the same view until its own nonce was proposed. The member then acted a
 **Fix.** Such a process is fenced by a nonce of its member from an epoch whose term is later than that of the epoch in which it accepted the plan. Fencing on any nonce would let a liar
 stop it by repeating a dead predecessor's. A nonce's tag covers its epoch, so a predecessor cannot have drawn one of the new term.
 
-**Cost.** If a plan resumes from the uncommitted boundary of an earlier plan, a predecessor may have drawn a nonce in the epoch that follows. That nonce stops the process, which may then take one more plan. This is not tested.
+**Cost.** If a plan resumes from the uncommitted boundary of an earlier plan, a predecessor may have drawn a nonce in the epoch that follows. That nonce stopped the process, until [bug 1142](bug-1142-predecessor-fences-second-plan.md).
 
 **Wrong guess.** The first test passed without the fix. It failed only once the leaders dropped the earlier process's nonce requests.
 

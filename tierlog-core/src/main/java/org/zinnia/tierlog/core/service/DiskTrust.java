@@ -43,8 +43,8 @@ public final class DiskTrust {
 
   private long rivalEpoch = -1;
 
-  /** The term of the epoch in which tier 2 last assumed a certificate under a recovery plan. */
-  private long termBeforePlan;
+  /** The term of the first recovery plan that names {@link #processNonce}. */
+  private long planTerm = Long.MAX_VALUE;
 
   private boolean hasUncheckedBlocks;
   private boolean isFenced;
@@ -91,8 +91,11 @@ public final class DiskTrust {
 
   /** Reports a verified plan. One that lists an unconfirmed disk as lost decides that it is. */
   public void onRecoveryPlan(RecoveryPlan plan) {
-    if (isUnconfirmed() && plan.containsNonce(processNonce)) {
-      setMarker(RecoveryMarker.BOTH);
+    if (plan.containsNonce(processNonce)) {
+      planTerm = Math.min(planTerm, plan.term());
+      if (isUnconfirmed()) {
+        setMarker(RecoveryMarker.BOTH);
+      }
     }
   }
 
@@ -236,9 +239,7 @@ public final class DiskTrust {
       setTrusted(engine, !isFenced);
     }
     if (engine.isTopLayer()) {
-      if (stage == RecoveryStage.CERTIFICATE_ASSUMED && topLayerStage != stage) {
-        termBeforePlan = getTerm(engine.epoch());
-      }
+
       if (stage == RecoveryStage.RESUMED_FROM_DISK && isUnconfirmed()) {
         setTrusted(engine, true);
       }
@@ -273,10 +274,10 @@ public final class DiskTrust {
 
   /** Returns whether the nonce of a later start in {@code proposal} ends this process. */
   private boolean isFencedBy(Proposal proposal) {
-    // A nonce's tag covers its epoch, so one of a later term was drawn after the plan.
+    // A nonce's tag covers its epoch, so one of the plan's term was drawn after the plan.
     return hasCommittedNonce
         || (topLayerStage == RecoveryStage.CERTIFICATE_ASSUMED
-            && getTerm(proposal.getEngine().epoch()) > termBeforePlan);
+            && getTerm(proposal.getEngine().epoch()) >= planTerm);
   }
 
   private static String describeEvidence(Proposal proposal) {
@@ -314,6 +315,7 @@ public final class DiskTrust {
     setMarker(RecoveryMarker.BOTH);
     // A plan that named this process was for an earlier loss.
     processNonce = Nonce.draw(random);
+    planTerm = Long.MAX_VALUE;
     listener.onDiskStale(evidence);
   }
 

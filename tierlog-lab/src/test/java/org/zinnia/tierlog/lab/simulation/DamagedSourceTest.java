@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -61,6 +63,33 @@ class DamagedSourceTest {
                     healPartition.run();
                     cluster.getScheduler().runFor(600_000);
                   })
+              .isInstanceOf(DiscardedLogException.class);
+        });
+  }
+
+  @ParameterizedTest(name = "copyCount={0}")
+  @ValueSource(ints = {1, 2})
+  void theOtherVotersTakeTheSnapshotFromAPeerWhileTheSourceIsPaused(int copyCount) {
+    checkPlan(
+        32 << 20,
+        () -> {
+          assertThat(
+                  cluster
+                      .getScheduler()
+                      .runUntil(
+                          () ->
+                              emptied.stream()
+                                      .filter(
+                                          machine -> machine.getLog().getCommittedHeight() >= 390)
+                                      .count()
+                                  >= copyCount,
+                          60_000))
+              .isTrue();
+          survivor.setPaused(true);
+          cluster.getScheduler().runFor(120_000);
+          assertThat(emptied).allMatch(machine -> machine.getStatus().isActive());
+          survivor.setPaused(false);
+          assertThatThrownBy(() -> cluster.getScheduler().runFor(600_000))
               .isInstanceOf(DiscardedLogException.class);
         });
   }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica.sync;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -12,7 +13,8 @@ import org.zinnia.tierlog.core.message.SyncMessage.SnapshotOffer;
 import org.zinnia.tierlog.core.message.SyncMessage.SnapshotRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRequest;
-import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.execution.CertifiedState;
@@ -37,6 +39,10 @@ final class SnapshotSource {
     final CertifiedState state;
     final long createdAtMs;
     long lastUseMs;
+
+    /** Set if the state came from a snapshot, whose block the store has only as a span's base. */
+    @Nullable LogTip spanBase;
+
     private @Nullable StateEncoding encoding;
 
     Pin(CertifiedState state, long createdAtMs) {
@@ -63,7 +69,7 @@ final class SnapshotSource {
 
   private final StepClock clock;
   private final EpochChain epochs;
-  private final LogStore store;
+  private final ReplicaStore store;
   private final Network network;
   private final StateTransfer states;
   private final SyncOptions options;
@@ -118,7 +124,6 @@ final class SnapshotSource {
       return null;
     }
     Pin fresh = new Pin(latest, clock.getNowMs());
-    // A state that came from a snapshot is offered only once its block has been backfilled.
     boolean hasBlock = store.getContiguousHeight(fresh.getHeight() - 1) >= fresh.getHeight();
     // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
     long minAgeMs =
@@ -126,7 +131,10 @@ final class SnapshotSource {
             * epochs.getLatestEpoch().getParameters().blockIntervalMs()
             / 2;
     boolean isDue = pins.isEmpty() || fresh.createdAtMs - pins.getLast().createdAtMs > minAgeMs;
-    if (isDue && hasBlock && fresh.satisfies(request)) {
+    if (isDue && !hasBlock && fresh.satisfies(request)) {
+      fresh.spanBase = findSpanBase(fresh.getHeight());
+    }
+    if (isDue && (hasBlock || fresh.spanBase != null) && fresh.satisfies(request)) {
       pins.addLast(fresh);
       if (pins.size() > MAX_PINS) {
         pins.removeFirst();
@@ -140,6 +148,16 @@ final class SnapshotSource {
     return pin;
   }
 
+  private @Nullable LogTip findSpanBase(long height) {
+    try {
+      return store.getSpans().stream().anyMatch(span -> span.baseHeight() == height)
+          ? store.readTip(height)
+          : null;
+    } catch (HistoryUnavailableException _) {
+      return null;
+    }
+  }
+
   private SnapshotOffer readOffer(Pin pin, int firstEpoch) {
     OrderCertificate certificate = pin.state.certificate();
     List<OrderCertificate> boundaries =
@@ -147,13 +165,17 @@ final class SnapshotSource {
     if (boundaries.size() > SnapshotOffer.MAX_BOUNDARIES) {
       return new SnapshotOffer(boundaries.subList(0, SnapshotOffer.MAX_BOUNDARIES), null);
     }
+    LogTip base = pin.spanBase;
     return new SnapshotOffer(
         boundaries,
         new SnapshotManifest(
             certificate,
             pin.state.summary(),
-            store.readBlock(pin.getHeight()).proposal(),
-            store.readAccumulator(pin.getHeight()),
+            (base == null
+                    ? store.readBlock(pin.getHeight())
+                    : Objects.requireNonNull(base.lastBlock()))
+                .proposal(),
+            base == null ? store.readAccumulator(pin.getHeight()) : base.logAccumulator(),
             pin.getEncoding().getByteCount()));
   }
 
