@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Calls {@code Recover} on every replica of the current epoch, with or without a vote. */
@@ -150,10 +151,13 @@ final class RecoveryClient {
 
   private static RecoveryReport decodeReport(RecoverResponse answer) {
     return WireBytes.decodeField(answer.getReport(), RecoveryReport::decode)
-        .withLastCommit(
+        .withProofs(
             answer.getLastCommit().isEmpty()
                 ? null
-                : WireBytes.decodeField(answer.getLastCommit(), OrderCertificate::decode));
+                : WireBytes.decodeField(answer.getLastCommit(), OrderCertificate::decode),
+            answer.getHeldBlock().isEmpty()
+                ? null
+                : WireBytes.decodeField(answer.getHeldBlock(), Proposal::decode));
   }
 
   private Map<Integer, RecoveryReport> callReplicas(

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import picocli.CommandLine.Command;
@@ -71,12 +72,17 @@ final class RecoveryCommand {
         epoch.getClusterId());
     RecoveryPlan plan;
     OrderCertificate lastCommit;
+    Proposal baseBlock;
     try {
       plan = Decoder.decodeAll(content.plan(), RecoveryPlan::decode);
       lastCommit =
           content.lastCommit() == null
               ? null
               : Decoder.decodeAll(content.lastCommit(), OrderCertificate::decode);
+      baseBlock =
+          content.baseBlock() == null
+              ? null
+              : Decoder.decodeAll(content.baseBlock(), Proposal::decode);
     } catch (DecodeException e) {
       throw new IllegalArgumentException("recovery plan file " + file + ": " + e.getMessage(), e);
     }
@@ -96,7 +102,7 @@ final class RecoveryCommand {
         file);
     loss.checkConsent(plan);
     plan.checkTerm(Instant.now());
-    RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
+    RecoverySummary summary = RecoverySummary.create(plan, lastCommit, baseBlock, epoch);
     loss.checkFirstIndex(summary);
     loss.changes.checkPlan(
         plan,

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanFile;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,7 +47,8 @@ final class RecoveryProposeCommand implements Callable<Integer> {
           loss.changes.fetchChanges(context.getEpochs().copyUntil(epoch.getNumber()));
       RecoveryPlan plan = draft.withChanges(known.carried());
       OrderCertificate lastCommit = planner.findLastCommit(plan).orElse(null);
-      RecoverySummary summary = RecoverySummary.create(plan, lastCommit, epoch);
+      Proposal baseBlock = planner.findBaseBlock(plan).orElse(null);
+      RecoverySummary summary = RecoverySummary.create(plan, lastCommit, baseBlock, epoch);
       loss.checkFirstIndex(summary);
       RecoveryPlanFile.FORMAT.write(
           planFile,
@@ -55,7 +57,8 @@ final class RecoveryProposeCommand implements Callable<Integer> {
               plan.toBytes(),
               lastCommit == null ? null : lastCommit.toBytes(),
               replicas.listFollowerBoundaries(),
-              known.boundaries()));
+              known.boundaries(),
+              baseBlock == null ? null : baseBlock.toBytes()));
       output.printResult(summary, summary::formatText);
     }
     return ExitCodes.SUCCESS;

@@ -9,6 +9,7 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * What a member reads before it signs a recovery plan.
@@ -37,7 +38,11 @@ record RecoverySummary(
     List<String> carriedChanges) {
   /** Takes a commit that the plan keeps, or null for the boundary before {@code epoch}. */
   static RecoverySummary create(
-      RecoveryPlan plan, @Nullable OrderCertificate lastCommit, Epoch epoch) {
+      RecoveryPlan plan,
+      @Nullable OrderCertificate lastCommit,
+      @Nullable Proposal baseBlock,
+      Epoch epoch) {
+    int toleratedLiarCount = plan.countToleratedLiars(epoch, baseBlock);
     ValidatorSet validators = epoch.getValidators();
     List<Integer> lostMembers =
         plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
@@ -51,11 +56,11 @@ record RecoverySummary(
         lostMembers,
         plan.consent().ignoredMembers(),
         plan.consent().maxDiscardedHeight(),
-        plan.countToleratedLiars(validators),
+        toleratedLiarCount,
         kept.logSize(),
         epoch.getTerm().number(),
         kept.timestampMs(),
-        plan.mayLoseInstructions(validators),
+        toleratedLiarCount < 0 || plan.consent().maxDiscardedHeight() > 0,
         KnownChangeOptions.describeChanges(plan.listChanges(), epoch));
   }
 

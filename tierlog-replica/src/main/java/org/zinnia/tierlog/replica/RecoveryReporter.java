@@ -2,15 +2,18 @@ package org.zinnia.tierlog.replica;
 
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.service.DiskTrust;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.HistoryServer;
 
@@ -34,7 +37,23 @@ record RecoveryReporter(
                     own.logHeight())
                 : createFollowerReport(own);
     QuorumCertificate held = report.highestHeld();
-    return report.withLastCommit(held == null ? null : findLastCommit(held.getProposal().height()));
+    return held == null
+        ? report
+        : report.withProofs(
+            findLastCommit(held.getProposal().height()), findBlock(runtime, held.getProposal()));
+  }
+
+  /** Returns null for an epoch's genesis, and for a block that cannot be read. */
+  private @Nullable Proposal findBlock(EpochRuntime runtime, ProposalRef ref) {
+    try {
+      Stream<Proposal> candidates =
+          ref.height() > 0 && store.getContiguousHeight(ref.height() - 1) >= ref.height()
+              ? Stream.of(store.readBlock(ref.height()).proposal())
+              : runtime.getTopLayer().getUncommittedBlocks(ref.height() - 1, ref).stream();
+      return candidates.filter(block -> block.getRef().equals(ref)).findFirst().orElse(null);
+    } catch (HistoryUnavailableException _) {
+      return null;
+    }
   }
 
   /** The engine of a replica without a vote has seen no certificate. */

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Term;
@@ -21,6 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
@@ -120,15 +122,41 @@ public record RecoveryPlan(
 
   /**
    * Returns how many of the intact members may lie without any loss. It is negative if saved
-   * instructions can be lost although none does.
+   * instructions can be lost although none does. If the plan's block ends {@code epoch}, it may
+   * have committed, so the intact replicas must also rule out a block of the next epoch's voters.
+   *
+   * @param baseBlock the plan's block, or null if it is unknown or is the epoch's genesis
    */
-  public int countToleratedLiars(ValidatorSet validators) {
-    return intactMembers.size() + validators.getQuorum() - validators.getSize() - 1;
+  public int countToleratedLiars(Epoch epoch, @Nullable Proposal baseBlock) {
+    int count = countToleratedLiars(intactMembers.size(), epoch.getValidators());
+    if (getHeight() == epoch.getStartCheckpoint().height()) {
+      return count;
+    }
+    if (baseBlock == null || !resumesFrom(baseBlock)) {
+      return Math.min(count, -1);
+    }
+    // A boundary's descendants repeat its checkpoint.
+    Checkpoint checkpoint = baseBlock.getBlock().checkpoint();
+    if (!checkpoint.isBoundary()) {
+      return count;
+    }
+    Epoch next = epoch.createNext(checkpoint);
+    long continuingCount =
+        intactMembers.stream()
+            .filter(
+                member ->
+                    next.getConfiguration().isVoter(member)
+                        && epoch.getConfiguration().hasSameReplica(member, next.getConfiguration()))
+            .count();
+    return Math.min(count, countToleratedLiars((int) continuingCount, next.getValidators()));
   }
 
-  /** Returns whether the plan may give up a saved instruction although no member lies. */
-  public boolean mayLoseInstructions(ValidatorSet validators) {
-    return countToleratedLiars(validators) < 0 || consent.maxDiscardedHeight() > 0;
+  private static int countToleratedLiars(int intactCount, ValidatorSet validators) {
+    return intactCount + validators.getQuorum() - validators.getSize() - 1;
+  }
+
+  public boolean resumesFrom(Proposal block) {
+    return block.getRef().equals(certificate.getProposal());
   }
 
   /**

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *     before its epoch
  * @param boundaries the last ones before its epoch, if only a replica without a vote has them. Not
  *     every member can reach that replica
+ * @param baseBlock the block that the plan resumes from, which shows whether the voters change
  * @param discardedBoundaries those that prove the changes which the plan carries or gives up
  */
 public record RecoveryPlanFile(
@@ -22,7 +23,8 @@ public record RecoveryPlanFile(
     Bytes plan,
     @JsonSetter(nulls = Nulls.SET) @Nullable Bytes lastCommit,
     @JsonSetter(nulls = Nulls.SET) @Nullable List<Bytes> boundaries,
-    @JsonSetter(nulls = Nulls.SET) @Nullable List<Bytes> discardedBoundaries) {
+    @JsonSetter(nulls = Nulls.SET) @Nullable List<Bytes> discardedBoundaries,
+    @JsonSetter(nulls = Nulls.SET) @Nullable Bytes baseBlock) {
   public static final JsonFormat<RecoveryPlanFile> FORMAT =
       new JsonFormat<>("recovery plan file", RecoveryPlanFile.class, 3, 16 << 20);
 }

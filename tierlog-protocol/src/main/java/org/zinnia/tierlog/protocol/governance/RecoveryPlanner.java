@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan.LostReplica;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Drafts a {@link RecoveryPlan} from the replicas' reports, and checks one against them. */
 public final class RecoveryPlanner {
@@ -64,6 +65,14 @@ public final class RecoveryPlanner {
         .flatMap(report -> Stream.ofNullable(report.lastCommit()))
         .sorted(Comparator.comparingLong(commit -> -commit.checkpoint().height()))
         .filter(commit -> plan.keepsCommit(commit, epoch))
+        .findFirst();
+  }
+
+  /** Returns the block that {@code plan} resumes from, if a replica has reported it. */
+  public Optional<Proposal> findBaseBlock(RecoveryPlan plan) {
+    return Stream.concat(validReports.values().stream(), reportsByFollower.values().stream())
+        .flatMap(report -> Stream.ofNullable(report.heldBlock()))
+        .filter(plan::resumesFrom)
         .findFirst();
   }
 

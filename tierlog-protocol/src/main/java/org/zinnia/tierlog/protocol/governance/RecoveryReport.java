@@ -9,6 +9,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * What one replica says of its state in tier 2, from which a {@link RecoveryPlan} is drafted.
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.protocol.log.OrderCertificate;
  * @param logHeight the height that its log has, or had before damage. Nothing proves it
  * @param lastCommit of a block at or shortly below that of {@code highestHeld}. It is no part of
  *     the encoding, and has a field of its own in the API
+ * @param heldBlock the block of {@code highestHeld}, which has such a field too
  */
 public record RecoveryReport(
     Nonce nonce,
@@ -26,7 +28,8 @@ public record RecoveryReport(
     QuorumCertificate highest,
     @Nullable QuorumCertificate highestHeld,
     long logHeight,
-    @Nullable OrderCertificate lastCommit)
+    @Nullable OrderCertificate lastCommit,
+    @Nullable Proposal heldBlock)
     implements Encodable {
   public RecoveryReport {
     Checks.checkRange("logHeight", logHeight, 0, Limits.MAX_COUNTER);
@@ -38,7 +41,7 @@ public record RecoveryReport(
       QuorumCertificate highest,
       @Nullable QuorumCertificate highestHeld,
       long logHeight) {
-    this(nonce, isDiskTrusted, highest, highestHeld, logHeight, null);
+    this(nonce, isDiskTrusted, highest, highestHeld, logHeight, null, null);
   }
 
   /** Creates the report of an engine, which knows neither lower certificates nor the log. */
@@ -47,8 +50,8 @@ public record RecoveryReport(
     this(nonce, isDiskTrusted, highest, holdsProposal ? highest : null, 0);
   }
 
-  public RecoveryReport withLastCommit(@Nullable OrderCertificate commit) {
-    return new RecoveryReport(nonce, isDiskTrusted, highest, highestHeld, logHeight, commit);
+  public RecoveryReport withProofs(@Nullable OrderCertificate commit, @Nullable Proposal block) {
+    return new RecoveryReport(nonce, isDiskTrusted, highest, highestHeld, logHeight, commit, block);
   }
 
   /** Returns whether the replica can supply only the blocks below damage, and so cannot vote. */

@@ -6,17 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Block;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 class RecoveryPlanTest {
   private static final Instant NOW = Instant.ofEpochSecond(1_800_000_000);
@@ -160,6 +169,48 @@ class RecoveryPlanTest {
     plan.checkTerm(NOW.minusSeconds(240));
     assertThatThrownBy(() -> plan.checkTerm(NOW.minusSeconds(241)))
         .hasMessageContaining("was drafted at " + NOW);
+  }
+
+  /** Bug 1122: members 1 to 3 may have committed the next epoch's blocks with 0's new replica. */
+  @Test
+  void anIntactReplicaThatThePlansBoundaryReplacesRulesOutNoLaterBlock() {
+    assertThat(countToleratedLiars(null)).isZero();
+    assertThat(countToleratedLiars(new NextEpoch(Hash.ZERO))).isZero();
+    assertThat(countToleratedLiars(createReplacement(2))).isZero();
+    assertThat(countToleratedLiars(createReplacement(0))).isNegative();
+  }
+
+  private NextEpoch createReplacement(int member) {
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1,
+            0,
+            List.of(new MemberChange(member, epoch.getMember(3))),
+            List.of(),
+            1,
+            epoch.getParameters());
+    return new NextEpoch(
+        Hash.ZERO, List.of(), new GovernanceRecord(proposal, AggregateSignature.NONE));
+  }
+
+  /** Members 0 and 1 are intact, and the plan resumes from a block with {@code nextEpoch}. */
+  private int countToleratedLiars(@Nullable NextEpoch nextEpoch) {
+    QuorumCertificate genesis = validators.getGenesisCertificate();
+    Checkpoint checkpoint = new Checkpoint(0, 1, 0, 0, Hash.ZERO, 0, Hash.ZERO, nextEpoch);
+    Proposal block =
+        new Proposal(
+            View.FIRST,
+            genesis.getProposal(),
+            genesis,
+            List.of(),
+            new Block(List.of(), checkpoint, null));
+    QuorumCertificate certificate =
+        cluster.certify(
+            new VoteStatement(validators.getEngine(), View.FIRST, block.getRef(), null));
+    RecoveryReport intact = new RecoveryReport(new Nonce(3, 4), true, certificate, true);
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, intact, 2, lost, 3, lost));
+    assertThat(plan.countToleratedLiars(epoch, null)).as("without the block").isNegative();
+    return plan.countToleratedLiars(epoch, block);
   }
 
   private RecoveryPlan draftPlan(Map<Integer, RecoveryReport> reportsByMember) {

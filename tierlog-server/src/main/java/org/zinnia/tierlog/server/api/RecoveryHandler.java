@@ -34,6 +34,9 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
       if (report.lastCommit() != null) {
         response.setLastCommit(WireBytes.encodeField(report.lastCommit()));
       }
+      if (report.heldBlock() != null) {
+        response.setHeldBlock(WireBytes.encodeField(report.heldBlock()));
+      }
       return response.build();
     } catch (DecodeException e) {
       throw Status.INVALID_ARGUMENT
