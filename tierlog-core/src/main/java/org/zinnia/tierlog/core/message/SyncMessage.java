@@ -214,11 +214,19 @@ public sealed interface SyncMessage extends Encodable {
   /**
    * Asks for the receiver's horizon if {@code height} is 0, and otherwise for a page of the state
    * there.
+   *
+   * @param cursor that of the page, or else the lowest block that the sender lacks
    */
   record BaseRequest(long height, long cursor) implements Request {}
 
-  /** Answers {@code request} with what it asks for, if the sender has that. */
-  record BaseAnswer(BaseRequest request, @Nullable Horizon horizon, @Nullable BasePage page)
+  /**
+   * Answers {@code request} with what it asks for, if the sender has that.
+   *
+   * @param nextHeight if the request is for the horizon: the sender's first block from the
+   *     request's cursor on, or {@link Long#MAX_VALUE}
+   */
+  record BaseAnswer(
+      BaseRequest request, @Nullable Horizon horizon, long nextHeight, @Nullable BasePage page)
       implements SyncMessage {}
 
   /**

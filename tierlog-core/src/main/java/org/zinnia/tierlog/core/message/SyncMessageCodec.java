@@ -106,6 +106,7 @@ final class SyncMessageCodec {
       case SyncMessage.BaseAnswer m ->
           writeFields(out.writeByte(BASE_ANSWER), m.request())
               .writeOptional(m.horizon())
+              .writeLong(m.nextHeight())
               .writeOptional(m.page());
       case SyncMessage.EventsRequest m -> writeFields(out.writeByte(EVENTS_REQUEST), m);
       case SyncMessage.Events m ->
@@ -169,6 +170,7 @@ final class SyncMessageCodec {
           new SyncMessage.BaseAnswer(
               readBaseRequest(in),
               in.readOptional(Horizon::decode),
+              in.readLong(),
               in.readOptional(BasePage::decode));
       case EVENTS_REQUEST -> readEventsRequest(in);
       case EVENTS ->

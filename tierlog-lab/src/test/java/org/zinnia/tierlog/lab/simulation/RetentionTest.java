@@ -7,14 +7,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.Horizon;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.PrunedStart;
+import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.execution.LogExecutor;
 import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -24,10 +31,12 @@ import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.audit.AuditReport;
 import org.zinnia.tierlog.replica.audit.Auditor;
 import org.zinnia.tierlog.replica.sync.ArchiveImport;
+import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.DiskArchive;
@@ -116,6 +125,80 @@ class RetentionTest {
     Horizon horizon = RepairCluster.getStore(machines.getFirst()).getRetention().findHorizon();
     assertThat(horizon.getHeight()).isEqualTo(start.horizon().getHeight());
     assertThat(horizon.expiry().certificate().getView().getTerm()).isPositive();
+  }
+
+  /** Bug 1160: a replica whose backfill had stalled took the horizon of any single peer. */
+  @Test
+  void aNewDiskSkipsNothingThatOnlyOnePeerHasPruned() {
+    AtomicBoolean isBackfillStalled = new AtomicBoolean(true);
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(isBackfillStalled.get()
+                && message.getMessage() instanceof PeerMessage.Sync(SyncMessage.Blocks _));
+          }
+        };
+    ClusterSpec spec = createSpec();
+    SnapshotCluster ahead =
+        new SnapshotCluster(
+            spec.withParameters(spec.parameters().withRetentionS(90L))
+                .withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
+            1);
+    ahead.commitBlocks(400);
+    ahead.cluster.getMachines().forEach(machine -> machine.setClockSkewMs(100_000));
+    ahead.commitBlocks(100);
+    SegmentStore liar = RepairCluster.getStore(ahead.getMachine(1));
+    OrderCertificate expiry = liar.getBoundaries().getLast();
+    assertThat(
+            liar.getRetention()
+                .tryAdvanceHorizon(
+                    new Horizon(liar.getRetention().listBases().get(1).manifest(), expiry),
+                    liar.getBoundaries()))
+        .isTrue();
+    Machine machine = ahead.getMachine(3);
+
+    machine.wipeDisk();
+    machine.startProcess();
+    ahead.cluster.getScheduler().runFor(40_000);
+
+    assertThat(ahead.getMachine(0).getLog().getHorizonHeight()).isZero();
+    assertThat(machine.getLog().getHorizonHeight()).isZero();
+    assertThat(machine.getStatus().missingBlockCount()).isPositive();
+    isBackfillStalled.set(false);
+    ahead.waitUntil(() -> machine.getStatus().missingBlockCount() == 0, "it has backfilled");
+    assertThat(machine.getLog().getHorizonHeight()).isZero();
+  }
+
+  /** The peers' horizons stay lower for as long as if the period had been set to 0. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1167: only a peer's horizon of at least the same height replaces a damaged base",
+      withExceptions = TimeoutException.class)
+  void repairsADamagedBaseAboveTheHorizonsOfAllPeers() throws TimeoutException {
+    ClusterSpec spec = createSpec();
+    SnapshotCluster ahead =
+        new SnapshotCluster(spec.withParameters(spec.parameters().withRetentionS(90L)), 1);
+    ahead.cluster.getScheduler().runFor(20_000);
+    ahead.cluster.getMachines().forEach(machine -> machine.setClockSkewMs(100_000));
+    ahead.commitBlocks(100);
+    Machine machine = ahead.getMachine(1);
+    SegmentStore store = RepairCluster.getStore(machine);
+    Horizon horizon =
+        new Horizon(
+            store.getRetention().listBases().getFirst().manifest(),
+            store.getBoundaries().getLast());
+    assertThat(store.getRetention().tryAdvanceHorizon(horizon, store.getBoundaries())).isTrue();
+    machine.damageDisk(disk -> disk.deleteFile("base-" + horizon.getHeight() + ".snapshot"));
+    machine.startProcess();
+    RetentionStore retention = RepairCluster.getStore(machine).getRetention();
+    assertThat(RepairCluster.getStore(machine).startScrub().checkNextBytes(Long.MAX_VALUE))
+        .isFalse();
+    assertThat(retention.isBaseDamaged()).isTrue();
+
+    if (!ahead.cluster.getScheduler().runUntil(() -> !retention.isBaseDamaged(), 30_000)) {
+      throw new TimeoutException("the base snapshot is still damaged");
+    }
   }
 
   /** A lying leader can move the log's time by this much too. */

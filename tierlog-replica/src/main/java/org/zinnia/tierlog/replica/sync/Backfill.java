@@ -127,7 +127,8 @@ public final class Backfill {
             new SourceRotation(clock, outbox, random, epochs, misbehavior),
             sweep::listPeers);
     this.retryDeadline = new Deadline(clock);
-    this.horizonFetcher = new HorizonFetcher(clock, epochs, store, listener, states, sources);
+    this.horizonFetcher =
+        new HorizonFetcher(outbox::getLatestSelf, clock, epochs, store, listener, states, sources);
   }
 
   /** The snapshot may end the last span below the height that it was being extended to. */

@@ -125,11 +125,20 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     RetentionStore retention = store.getRetention();
     SyncMessage.BaseAnswer answer =
         request.height() == 0
-            ? new SyncMessage.BaseAnswer(request, retention.findHorizon(), null)
+            ? new SyncMessage.BaseAnswer(
+                request, retention.findHorizon(), findNextHeight(request.cursor()), null)
             : new SyncMessage.BaseAnswer(
-                request, null, retention.readBasePage(request.height(), request.cursor()));
+                request, null, 0, retention.readBasePage(request.height(), request.cursor()));
     network.send(peer, new PeerMessage.Sync(answer));
     return request.height() == 0 ? RECORD_COST_BYTES : BasePage.MAX_BYTES;
+  }
+
+  private long findNextHeight(long minHeight) {
+    return store.getSpans().stream()
+        .filter(span -> span.endHeight() >= minHeight && span.endHeight() > span.baseHeight())
+        .mapToLong(span -> Math.max(minHeight, span.baseHeight() + 1))
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   long sendBackfillBlocks(int peer, long height) {

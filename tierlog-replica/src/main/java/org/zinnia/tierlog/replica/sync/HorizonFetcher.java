@@ -1,6 +1,10 @@
 package org.zinnia.tierlog.replica.sync;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -14,6 +18,7 @@ import org.zinnia.tierlog.execution.StateHeader;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.StateSummary;
@@ -24,6 +29,9 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
  * Moves the store's horizon to that of a peer, when no peer supplies the blocks below it any more.
  * A round asks the peers in turn, and ends at the first whose horizon and state verify. A read
  * thread verifies and stores each answer.
+ *
+ * <p>A horizon's proof rests on the log's time, which may be ahead, as may every clock. So other
+ * peers must {@link #isConfirmed confirm} it.
  */
 final class HorizonFetcher {
   private static final int COMPLETION_POLL_MS = 2;
@@ -35,12 +43,18 @@ final class HorizonFetcher {
     INSTALLED
   }
 
+  private final IntSupplier self;
   private final StepClock clock;
   private final EpochChain epochs;
   private final ReplicaStore store;
   private final ReplicaListener listener;
   private final StateTransfer states;
   private final SourceRotation sources;
+  private final Map<Integer, SyncMessage.BaseAnswer> answersByPeer = new HashMap<>();
+
+  /** Whether the round asks each peer again, since later answers may confirm an earlier offer. */
+  private boolean isRoundExtended;
+
   private long minHeight;
   private int remainingSourceCount;
 
@@ -50,12 +64,14 @@ final class HorizonFetcher {
   private volatile @Nullable StepResult step;
 
   HorizonFetcher(
+      IntSupplier self,
       StepClock clock,
       EpochChain epochs,
       ReplicaStore store,
       ReplicaListener listener,
       StateTransfer states,
       SourceRotation sources) {
+    this.self = self;
     this.clock = clock;
     this.epochs = epochs;
     this.store = store;
@@ -73,7 +89,9 @@ final class HorizonFetcher {
     if (LongStream.rangeClosed(0, latest.getNumber())
         .anyMatch(epoch -> epochs.getEpoch(epoch).getParameters().retentionS() != null)) {
       minHeight = height;
-      remainingSourceCount = latest.getConfiguration().listVoters().size();
+      answersByPeer.clear();
+      isRoundExtended = false;
+      remainingSourceCount = listVoters().size();
     }
   }
 
@@ -96,7 +114,7 @@ final class HorizonFetcher {
     } else if (sources.isReady()) {
       sources.sendRequest(
           download == null
-              ? new SyncMessage.BaseRequest(0, 0)
+              ? new SyncMessage.BaseRequest(0, minHeight)
               : new SyncMessage.BaseRequest(
                   download.getHorizon().getHeight(), download.getCursor()));
     }
@@ -126,11 +144,46 @@ final class HorizonFetcher {
   void onAnswer(int sender, SyncMessage.BaseAnswer answer) {
     if (answer.request().equals(sources.getRequestTo(sender))) {
       sources.acceptPart();
+      Horizon offer = answer.horizon();
+      if (download == null) {
+        answersByPeer.put(sender, answer);
+        if (offer != null && offer.getHeight() >= minHeight && !isConfirmed(offer.getHeight())) {
+          remainingSourceCount += isRoundExtended ? 0 : listVoters().size();
+          isRoundExtended = true;
+          applyResult(StepResult.FAILED);
+          return;
+        }
+      }
       step = StepResult.PENDING;
       if (!listener.submitRead(() -> step = addAnswer(answer))) {
         step = null;
       }
     }
+  }
+
+  /**
+   * Returns whether a horizon at {@code height} skips nothing, or a correct peer has pruned that
+   * far, or a quorum has none of the skipped blocks and no peer claims one. The last holds when one
+   * archive has restored the whole cluster.
+   */
+  private boolean isConfirmed(long height) {
+    List<Integer> voters = listVoters();
+    List<SyncMessage.BaseAnswer> answers =
+        voters.stream().map(answersByPeer::get).filter(Objects::nonNull).toList();
+    long prunedCount =
+        answers.stream()
+            .map(SyncMessage.BaseAnswer::horizon)
+            .filter(horizon -> horizon != null && horizon.getHeight() >= height)
+            .count();
+    int ownCount = voters.contains(self.getAsInt()) ? 1 : 0;
+    return height <= store.getHorizonHeight()
+        || prunedCount > Quorums.getFaultTolerance(voters.size())
+        || (answers.size() + ownCount >= Quorums.getQuorum(voters.size())
+            && answersByPeer.values().stream().allMatch(answer -> answer.nextHeight() > height));
+  }
+
+  private List<Integer> listVoters() {
+    return epochs.getLatestEpoch().getConfiguration().listVoters();
   }
 
   private StepResult addAnswer(SyncMessage.BaseAnswer answer) {
