@@ -8,11 +8,14 @@ import static org.zinnia.tierlog.lab.simulation.SnapshotCluster.createSpec;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -274,5 +277,36 @@ class SnapshotTest {
     run.commitBlocks(blockCount);
     machine.setPaused(false);
     reconnection.run();
+  }
+
+  /**
+   * Bug 1168: one lost answer, as after a reset of the connection, discarded the whole download.
+   */
+  @Test
+  void completesADownloadThatLosesEveryThirdAnswer() {
+    AtomicInteger answerCount = new AtomicInteger();
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return switch (message.getMessage()) {
+              case PeerMessage.Sync(SyncMessage.StateRange _) ->
+                  answerCount.incrementAndGet() % 3 != 0;
+              // Replay must not close the lag first.
+              case PeerMessage.BatchDelivery _ -> false;
+              default -> true;
+            };
+          }
+        };
+    SnapshotCluster lossy =
+        new SnapshotCluster(
+            SnapshotCluster.createSpec(4, 1, 32 << 20)
+                .withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
+            1);
+    Machine machine = lossy.getMachine(3);
+
+    lossy.waitUntil(
+        () -> machine.getStatus().installedSnapshotCount() > 0, "a snapshot is installed");
+    assertThat(answerCount).hasValueGreaterThan(3);
   }
 }

@@ -35,7 +35,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <p>It follows the boundaries from the replica's epoch, verifies a manifest under the last of
  * them, and downloads the state from the same source. Each range must arrive whole and in time, and
- * the size is bounded, so a faulty source can waste at most one timeout for each range.
+ * the size is bounded, so a faulty source can waste at most two timeouts for each range.
  */
 public final class SnapshotFetcher {
   /**
@@ -143,7 +143,10 @@ public final class SnapshotFetcher {
    *     unknown
    */
   public void poll(Epoch epoch, long commitLag, long tipTimeMs) {
-    if (sources.replaceIfOverdue()) {
+    // No other source has this state, so one lost answer must not cost what has arrived.
+    if (download != null && download.chunks().getByteCount() > 0 && sources.repeatIfOverdue()) {
+      overdueCount++;
+    } else if (sources.replaceIfOverdue()) {
       download = null;
       overdueCount++;
     }

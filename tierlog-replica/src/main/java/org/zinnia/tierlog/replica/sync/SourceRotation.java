@@ -63,6 +63,7 @@ final class SourceRotation {
   private List<Integer> preferredPeers = List.of();
   private int source = NONE;
   private int timeoutCount;
+  private boolean isRepeated;
   private long requestedMs;
   private long nextProbeMs;
   private int probeIndex;
@@ -136,6 +137,7 @@ final class SourceRotation {
     selectSource();
     requestedMs = clock.getNowMs();
     request = next;
+    isRepeated = false;
     deadline.restart(
         (2L * epochs.getLatestEpoch().getParameters().blockTimeoutMs())
             << Math.min(MAX_DOUBLINGS, doublingCount));
@@ -149,6 +151,18 @@ final class SourceRotation {
 
   void onPeerAlive(int peer) {
     lastAlivePeer = peer;
+  }
+
+  /** Sends an overdue request to its source once more, and returns whether it did. */
+  boolean repeatIfOverdue() {
+    SyncMessage.Request overdue = request;
+    if (overdue == null || isRepeated || !deadline.hasExpired()) {
+      return false;
+    }
+    timeoutCount++;
+    sendRequest(overdue);
+    isRepeated = true;
+    return true;
   }
 
   /** Replaces a source whose answer is overdue, and returns whether it did. */
