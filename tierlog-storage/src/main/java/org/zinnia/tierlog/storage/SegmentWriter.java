@@ -35,6 +35,12 @@ final class SegmentWriter implements AutoCloseable {
   private volatile long appendedPosition;
   private long appendedVersion;
   private long writtenVersion;
+
+  /**
+   * The open segment if it has the secret of sealed ones, as release 0.2.0 leaves it, or else -1.
+   */
+  private final long exposedStart;
+
   private long writtenPosition;
   private RecordStamp syncedStamp;
   private DiskFile watermarkFile;
@@ -52,12 +58,20 @@ final class SegmentWriter implements AutoCloseable {
     this.syncedStamp = end;
     this.appendedVersion = end.safetyVersion();
     this.writtenVersion = end.safetyVersion();
+    long start = Positions.getSegmentStart(end.syncedPosition());
+    this.exposedStart =
+        start > 0
+                && start < end.syncedPosition()
+                && SegmentSecrets.findSecret(disk, start).isEmpty()
+            ? start
+            : -1;
   }
 
   /** Queues a record, in a new segment if the current one is full, and returns its position. */
   long enqueueRecord(LogRecord record) {
     long position = appendedPosition;
-    if (Positions.getOffset(position) >= options.segmentBytes()) {
+    if (Positions.getOffset(position) >= options.segmentBytes()
+        || Positions.getSegmentStart(position) == exposedStart) {
       position = Positions.getNextSegmentStart(enqueueAt(position, new SegmentEnd()));
     }
     if (Positions.getOffset(position) == 0) {
