@@ -16,6 +16,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.ArchiveImport;
 import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
+import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.server.config.ConfigValidator;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -78,20 +79,27 @@ final class ArchiveCommand {
       Disk source = archived.segments();
       // Refuses a wrong source before the data directory is created.
       PrunedStart start = new LogCursor(source, clusterId).findPrunedStart();
+      long horizonHeight = start == null ? 0 : start.horizon().getHeight();
+      Checks.checkArgument(
+          horizonHeight <= endHeight,
+          "--end-height is %d, but the archive is pruned up to block %d",
+          endHeight,
+          horizonHeight);
       EpochChain epochs = fetchEpochs(genesis);
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
         store.compareMark(new MarkFile(config, clusterId));
-        if (store.getRecoveredState().marker().isUnconfirmed()) {
+        if (store.getRecoveredState().marker().isUnconfirmed() || store.getCommittedHeight() == 0) {
           // The archive shows that the cluster has run.
           var _ = store.markRestored();
         }
         // The history may be far larger than the data directory's volume. But archiving to the
         // source would rename its later segments, which differ from the new ones.
+        ArchiveConfig own = config.archive();
         Optional<Archiver> archiver =
-            Optional.ofNullable(config.archive())
-                .filter(_ -> !disk.isLinkedTo(archived.logId()))
-                .map(own -> new Archiver(disk, own.localSegmentCount(), ARCHIVER_STEP_BYTES));
+            own == null || archived.isArchiveOf(disk, own.location())
+                ? Optional.empty()
+                : Optional.of(new Archiver(disk, own.localSegmentCount(), ARCHIVER_STEP_BYTES));
         ArchiveImport importer =
             new ArchiveImport(
                 config.member(),

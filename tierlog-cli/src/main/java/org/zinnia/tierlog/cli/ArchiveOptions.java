@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.storage.ArchiveLocation;
 import org.zinnia.tierlog.storage.Disk;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.ReadOnlyDisk;
+import org.zinnia.tierlog.storage.TieredDisk;
 import picocli.CommandLine.Option;
 
 /** A mixin for a command that reads an archive. */
@@ -48,8 +50,21 @@ final class ArchiveOptions {
    * One archived log.
    *
    * @param logId is the name of the directory if that was given directly
+   * @param directory null on S3
    */
-  record Source(Disk segments, String logId) {}
+  record Source(Disk segments, String logId, @Nullable Path directory) {
+    /** Returns whether {@code disk} archives to this log in {@code location}, by whatever path. */
+    boolean isArchiveOf(TieredDisk disk, ArchiveLocation location) throws IOException {
+      if (directory != null && location instanceof ArchiveDirectory(Path path)) {
+        for (String entry : location.listEntries()) {
+          if (disk.isLinkedTo(entry) && Files.isSameFile(path.resolve(entry), directory)) {
+            return true;
+          }
+        }
+      }
+      return disk.isLinkedTo(logId);
+    }
+  }
 
   /**
    * Opens the segments of one archived log, without a data directory.
@@ -66,10 +81,14 @@ final class ArchiveOptions {
     List<String> sourceIds = ids.stream().filter(isDestination.negate()).toList();
     String sourceId = logId == null && sourceIds.size() == 1 ? sourceIds.getFirst() : logId;
     if (directory != null && ids.isEmpty()) {
-      return new Source(new ReadOnlyDisk(new FileDisk(directory)), readRealName(directory));
+      return new Source(
+          new ReadOnlyDisk(new FileDisk(directory)), readRealName(directory), directory);
     }
     String selectedId = location.selectLogId(sourceId);
-    return new Source(new ReadOnlyDisk(location.openArchive(selectedId)), selectedId);
+    return new Source(
+        new ReadOnlyDisk(location.openArchive(selectedId)),
+        selectedId,
+        directory == null ? null : directory.resolve(selectedId));
   }
 
   private static String readRealName(Path path) {

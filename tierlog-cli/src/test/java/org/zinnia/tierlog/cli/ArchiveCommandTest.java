@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
@@ -27,15 +28,19 @@ import org.zinnia.tierlog.storage.StoreOptions;
 
 class ArchiveCommandTest {
   /** Bug 1009: the restored directory's archiver renamed the later segments of its source. */
-  @ParameterizedTest(name = "isLogDirectory={0}")
-  @ValueSource(booleans = {false, true})
-  void anImportChangesNothingInItsOwnArchive(boolean isLogDirectory, @TempDir Path directory)
-      throws IOException {
+  @ParameterizedTest(name = "isLogDirectory={0}, isLinked={1}")
+  @CsvSource({"false,false", "true,false", "true,true"})
+  void anImportChangesNothingInItsOwnArchive(
+      boolean isLogDirectory, boolean isLinked, @TempDir Path directory) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(directory)) {
       ReplicaConfig config = cluster.readConfig(0);
       ArchiveLocation location = config.archive().location();
       String logId = location.listLogIds().getFirst();
       Path logDirectory = Path.of(location.toString()).resolve(logId);
+      if (isLinked) {
+        Files.createSymbolicLink(
+            logDirectory, Files.move(logDirectory, directory.resolve("volume")));
+      }
       Map<String, Long> expected = readFileSizes(logDirectory);
       Files.move(config.dataDirectory(), directory.resolve("lost"));
       String command =
@@ -67,9 +72,10 @@ class ArchiveCommandTest {
   }
 
   /** Bug 1026: it imported nothing, and the formatted disks then started a second log. */
-  @Test
-  void anImportFillsADirectoryThatWasFormattedByMistake(@TempDir Path directory)
-      throws IOException {
+  @ParameterizedTest(name = "allowsAbsentFounders={0}")
+  @ValueSource(booleans = {false, true})
+  void anImportFillsADirectoryThatWasFormattedByMistake(
+      boolean allowsAbsentFounders, @TempDir Path directory) throws IOException {
     try (ReleasedCluster cluster = new ReleasedCluster(directory)) {
       ReplicaConfig config = cluster.readConfig(0);
       Files.move(config.dataDirectory(), directory.resolve("lost"));
@@ -80,7 +86,7 @@ class ArchiveCommandTest {
         }
       }
       DataDirectory.formatWithMark(
-          config, GenesisFile.read(config.genesisFile()), /* allowsAbsentFounders= */ false);
+          config, GenesisFile.read(config.genesisFile()), allowsAbsentFounders);
 
       assertThat(
               runCommand(

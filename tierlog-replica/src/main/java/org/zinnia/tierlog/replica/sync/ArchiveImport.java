@@ -137,8 +137,12 @@ public final class ArchiveImport {
       if (isAboveLog) {
         store.appendSnapshot(snapshot);
       }
-      store.getRetention().tryInstallHorizon(start.horizon(), start.boundaries(), snapshot);
-      return Optional.empty();
+      return store.getRetention().tryInstallHorizon(start.horizon(), start.boundaries(), snapshot)
+          ? Optional.empty()
+          : Optional.of(
+              new Failure(
+                  height,
+                  "the data directory cannot take the archive's horizon until its replica has merged its spans"));
     } catch (InvalidProofException | DecodeException | IllegalArgumentException e) {
       return Optional.of(
           new Failure(height, "the archive's horizon is invalid: " + e.getMessage()));
