@@ -72,7 +72,7 @@ final class ReleasedCluster implements AutoCloseable {
   void startReplicas() throws IOException, InterruptedException {
     portLock.lock();
     for (int member = 0; member < MEMBER_COUNT; member++) {
-      migrateDirectory(member, "");
+      migrateDirectory(member, " --latest");
       servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
     }
     assertThat(

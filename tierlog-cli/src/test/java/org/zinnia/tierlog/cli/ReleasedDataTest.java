@@ -131,8 +131,8 @@ class ReleasedDataTest {
     assertThatThrownBy(() -> cluster.startAndStopReplica(2))
         .hasMessageContaining("tierlog migrate");
 
-    assertThat(cluster.migrateDirectory(2, "")).isTrue();
-    assertThat(cluster.migrateDirectory(2, "")).isFalse();
+    assertThat(cluster.migrateDirectory(2, " --latest")).isTrue();
+    assertThat(cluster.migrateDirectory(2, " --latest")).isFalse();
 
     assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.NONE);
   }
@@ -141,19 +141,31 @@ class ReleasedDataTest {
   @Test
   void distrustsARestoredDirectory() throws IOException {
     assertThat(cluster.migrateDirectory(2, " --restored")).isTrue();
-    assertThat(cluster.migrateDirectory(2, "")).isFalse();
+    assertThat(cluster.migrateDirectory(2, " --latest")).isFalse();
 
     assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  /** Bug 1164: without an option, it trusted a backup. */
+  @Test
+  void migratesNothingWithoutAnOption() {
+    assertThat(
+            CommandResult.runCommand("migrate --config %s/bank-2/replica.toml", directory)
+                .exitCode())
+        .isEqualTo(2);
+
+    assertThatThrownBy(() -> cluster.startAndStopReplica(2))
+        .hasMessageContaining("tierlog migrate");
   }
 
   /** Bug 453. */
   @Test
   void distrustsARestoredDirectoryThatMatchesItsMark() throws IOException {
-    assertThat(cluster.migrateDirectory(2, "")).isTrue();
+    assertThat(cluster.migrateDirectory(2, " --latest")).isTrue();
 
     assertThat(cluster.migrateDirectory(2, " --restored")).isTrue();
     assertThat(cluster.migrateDirectory(2, " --restored")).isFalse();
-    assertThat(cluster.migrateDirectory(2, "")).isFalse();
+    assertThat(cluster.migrateDirectory(2, " --latest")).isFalse();
 
     assertThat(cluster.startAndStopReplica(2)).isEqualTo(RecoveryMarker.BOTH);
   }

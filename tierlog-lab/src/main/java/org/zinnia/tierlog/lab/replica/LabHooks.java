@@ -92,11 +92,6 @@ final class LabHooks extends Liar {
   }
 
   @Override
-  public boolean isMigrationConfirmed() {
-    return true;
-  }
-
-  @Override
   public long getWallClockMs() {
     return System.currentTimeMillis() + clockOffsetMs;
   }
