@@ -1,6 +1,6 @@
-# Bug 1050: live feeds needed the archive, and no replica starts while it is down
+# Bug 1050: live feeds needed the archive, and no replica started while it was down
 
-Open for starts and readiness; live feeds are fixed. **Found by** independent model testers, on 0.4.0.
+Fixed. **Found by** independent model testers, on 0.4.0.
 
 ## Live feeds
 
@@ -14,15 +14,33 @@ Open for starts and readiness; live feeds are fixed. **Found by** independent mo
 
 **Cost.** Up to three more local probes for an old batch; not measured.
 
-**Still open.** `/readyz` stays 200 during an outage of an archive that holds parts but no segment. It has no test.
-
 ## Starts
 
 **Symptom.** A running cluster commits through an outage of a shared archive. After a power cut every start fails until the archive is back, so the log stops.
 
-**Cause.** The constructor of `TieredDisk` requires the archive once it holds a segment.
+**Causes and fixes.**
 
-**Not fixed.** By the code, deleting that check is not enough. `ReplicaConfig.openDisk` requires the mount, `LogScan` reads the first segment's header, and reads get their timeout only after the opening.
-Some callers, such as `SpanOutcomes.truncateLeaves`, also treat an outage like damage, and need a review before an opening may run without the archive. Until then a start fails, which loses nothing.
+| Cause | Fix |
+|---|---|
+| `TieredDisk` and `ReplicaConfig` required the archive | Only offline commands do, and a directory that has never used one |
+| `LogScan` read the first segment's header | It skips an archived one, since the last segment names the owner too |
+| Reads got their timeout only after the opening | They have it from the start |
+| With small segments, the records above the index checkpoint or the snapshot could be archived | A segment stays local until a snapshot and a checkpoint have passed it, and the archiver requests those. The default of 16 GiB never needs that |
+| Eight handlers took an outage for lost data, among them `SpanOutcomes.truncateLeaves` and `OwnLogCheck` | An outage is an `ArchiveUnavailableException`, which they rethrow. These have no test |
+| A volume that was mounted between a failed read and the check of its presence made the file look deleted | The read is repeated after that check |
 
-**Test.** `ArchiveOutageTest`, which is expected to fail.
+**Tests.** `ArchiveOutageTest.opensAndAppendsWhileTheArchiveIsUnmounted` was expected to fail, and passes unchanged. `ArchiveTest` expected the constructor to throw, and now expects that of `checkSegmentsPresent`.
+
+**Cost.** Not measured. With less than 1 GiB of local segments, up to one more snapshot for each segment. A read of an absent archived file takes one more request.
+
+**Limit.** A replica whose local disk is damaged too must replay its whole log, and exits until the archive is back.
+
+## Readiness
+
+| `/readyz` passed | Fix |
+|---|---|
+| During an outage of an archive with parts but no segment | The check of the files probes such an archive each second |
+| After a restart with an unreadable archived sector | The failed reads are stored, and repeated after the start |
+| For the first 8 s of a hung disk | It waits for a sync that started after the request |
+
+The first two have tests in `ArchiveOutageTest`, which were written with the fix. An empty mount point at the very first start still looks like a local archive: nothing tells them apart.

@@ -178,9 +178,12 @@ final class AuditCommand implements Callable<Integer> {
   }
 
   private Disk openDisk() {
-    return dataDirectory == null
-        ? archive.openSource(_ -> false).segments()
-        : TieredDisk.open(new FileDisk(dataDirectory), archive.findLocation());
+    if (dataDirectory == null) {
+      return archive.openSource(_ -> false).segments();
+    }
+    TieredDisk disk = TieredDisk.open(new FileDisk(dataDirectory), archive.findLocation());
+    disk.checkSegmentsPresent();
+    return disk;
   }
 
   private Report auditReplica(Auditor auditor, Optional<AuditStateFile> state, int source)

@@ -291,7 +291,9 @@ public final class BlockExecutor {
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
     if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS
         || (blocksSinceStored > 0
-            && (bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES || followsLostBlock(snapshot)))) {
+            && (bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES
+                || followsLostBlock(snapshot)
+                || (store.isSnapshotRequested() && !hasLaterSpan())))) {
       storeSnapshot(snapshot);
     }
   }

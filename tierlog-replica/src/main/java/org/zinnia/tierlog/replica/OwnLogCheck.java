@@ -114,7 +114,8 @@ final class OwnLogCheck {
       return store.getSpans().stream().anyMatch(span -> span.endHeight() == height)
           ? store.readTip(height).lastBlock()
           : null;
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       // A damaged block may never be restored.
       return null;
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.server.config.ArchiveConfig;
 import org.zinnia.tierlog.storage.Archiver;
+import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.TieredDisk;
 
 /**
@@ -28,8 +29,8 @@ final class ArchiveThread implements AutoCloseable {
   private final CountDownLatch stopSignal = new CountDownLatch(1);
   private final Thread thread;
 
-  ArchiveThread(TieredDisk disk, ArchiveConfig config) {
-    archiver = new Archiver(disk, config.localSegmentCount(), STEP_BYTES);
+  ArchiveThread(TieredDisk disk, ArchiveConfig config, SegmentStore store) {
+    archiver = new Archiver(disk, config.localSegmentCount(), STEP_BYTES, store::tryReleaseSegment);
     thread = Thread.ofPlatform().name("archive").daemon().start(this::runSteps);
   }
 

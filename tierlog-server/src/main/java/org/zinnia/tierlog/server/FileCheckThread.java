@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.server;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -11,7 +10,7 @@ import org.zinnia.tierlog.storage.TieredDisk;
 
 /** Looks every second for files of the store that another process has deleted or changed. */
 final class FileCheckThread implements AutoCloseable {
-  private static final Duration ARCHIVE_READ_TIMEOUT = Duration.ofSeconds(10);
+
   private static final System.Logger LOGGER = System.getLogger(FileCheckThread.class.getName());
 
   private final ScheduledExecutorService thread =
@@ -21,10 +20,9 @@ final class FileCheckThread implements AutoCloseable {
   private boolean hasLoggedFailure;
 
   FileCheckThread(SegmentStore store, TieredDisk disk, Lifecycle lifecycle) {
-    disk.setArchiveReadRunner(new TimedArchiveReads(ARCHIVE_READ_TIMEOUT));
+
     archiveFailure =
-        Optional.of("the archive has not been checked yet")
-            .filter(_ -> disk.getFirstLocalPosition() > 0);
+        Optional.of("the archive has not been checked yet").filter(_ -> disk.needsArchive());
     var _ =
         thread.scheduleWithFixedDelay(
             lifecycle.guardTask("the check of the files", () -> checkFiles(store, disk)),

@@ -60,6 +60,7 @@ import org.zinnia.tierlog.storage.TieredDisk;
  */
 public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
+  private static final Duration ARCHIVE_READ_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_READ_THREADS = 4;
   private static final int MAX_QUEUED_CLIENT_READS = 1024;
 
@@ -126,6 +127,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
         fetchIdentity(config, epochs, keyring);
       }
       TieredDisk disk = config.openDisk(hooks.decorateDisk(new FileDisk(config.dataDirectory())));
+      disk.setArchiveReadRunner(new TimedArchiveReads(ARCHIVE_READ_TIMEOUT));
       SegmentStore store = openStore(disk, config, epochs, hooks);
       TlsIdentity identity = fetchIdentity(config, epochs, keyring);
       Configuration configuration = epochs.getLatestEpoch().getConfiguration();
@@ -195,7 +197,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       addResource(new PruneThread(store, epochs, workers.getStateTransfer(), lifecycle));
       ArchiveConfig archive = config.archive();
       archiver =
-          archive == null ? null : addResource(new ArchiveThread(disk, archive)).getArchiver();
+          archive == null
+              ? null
+              : addResource(new ArchiveThread(disk, archive, store)).getArchiver();
       ServerServiceDefinition api = hooks.decorateService(service.bindService());
       ClientConnections clients = new ClientConnections(hooks);
       endpoints =
@@ -316,6 +320,11 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> probeDisk() {
+    return workers.probeDisk();
+  }
+
+  @Override
   public long getMisbehaviorCount() {
     return workers.getMisbehaviorCount() + transport.getRejectionCount();
   }
@@ -432,7 +441,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     LOGGER.log(Level.INFO, "the high-water mark is " + markFile.getPath());
     Checks.checkArgument(
         !store.needsMigration() || hooks.isMigrationConfirmed(),
-        "%s was last used before release 0.3.0, and may be an old copy. Run 'tierlog migrate' if it is the directory on which this member's replica last ran, and otherwise 'tierlog migrate --restored'",
+        "%s was last used before release 0.3.0, and may be an old copy. Run 'tierlog migrate --latest' if it is the directory on which this member's replica last ran, and otherwise 'tierlog migrate --restored'",
         config.dataDirectory());
     if (!store.needsMigration() || store.migrateMark(mark).isPresent()) {
       store.attachMark(mark);

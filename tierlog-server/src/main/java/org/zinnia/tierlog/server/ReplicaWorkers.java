@@ -1,8 +1,11 @@
 package org.zinnia.tierlog.server;
 
 import java.lang.System.Logger.Level;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -43,6 +46,8 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   private final CoalescingTask syncTask;
   private final CoalescingTask safetySyncTask;
   private final CoalescingTask executionTask;
+  private final AtomicReference<CompletableFuture<Void>> nextSync =
+      new AtomicReference<>(new CompletableFuture<>());
 
   ReplicaWorkers(
       ExecutionSupervisor execution,
@@ -65,7 +70,9 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     Runnable sync =
         () -> {
           long startNs = System.nanoTime();
+          CompletableFuture<Void> probe = nextSync.getAndSet(new CompletableFuture<>());
           long position = store.sync();
+          probe.complete(null);
           timers.recordSince(Stage.SYNC_LOG, startNs);
           protocol.queueEvent(replica -> replica.onSynced(position));
         };
@@ -88,6 +95,13 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   @Override
   public void requestExecution() {
     executionTask.requestRun();
+  }
+
+  /** See {@link ReplicaServer#probeDisk}. */
+  CompletableFuture<Void> probeDisk() {
+    CompletableFuture<Void> probe = Objects.requireNonNull(nextSync.get()).copy();
+    requestSync();
+    return probe;
   }
 
   StateTransfer getStateTransfer() {

@@ -5,6 +5,7 @@ import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
 import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,6 +40,7 @@ class FileCheckThreadTest {
               return method.invoke(archive, arguments);
             });
     TieredDisk disk = new TieredDisk(local, _ -> mounted);
+    disk.setArchiveReadRunner(new TimedArchiveReads(Duration.ofSeconds(10)));
     StoreOptions options = new StoreOptions(1, 1 << 20, 1 << 16, 1 << 20, 8192, 16);
     try (SegmentStore store = SegmentStore.open(disk, Hash.ZERO, 0, options)) {
       for (int count = 0; count < 4; count++) {

@@ -56,6 +56,10 @@ final class ArchivedParts {
             match -> endNumbers.merge(match.group(1), Long.parseLong(match.group(2)), Math::max));
   }
 
+  boolean hasArchivedParts() {
+    return !endNumbers.isEmpty();
+  }
+
   boolean hasArchivedCopy(FilePart part) {
     return part.number() < endNumbers.getOrDefault(part.fileName(), 0L);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -25,6 +26,7 @@ public final class Archiver {
   private final Disk local;
   private final int retainedSegmentCount;
   private final int stepBytes;
+  private final LongPredicate segmentRelease;
 
   /** This process has verified the copies of the local segments below it. */
   private long verifiedPosition;
@@ -79,6 +81,15 @@ public final class Archiver {
    * @param stepBytes how much one step copies or compares
    */
   public Archiver(TieredDisk disk, int retainedSegmentCount, int stepBytes) {
+    this(disk, retainedSegmentCount, stepBytes, _ -> true);
+  }
+
+  /**
+   * Creates an archiver that keeps a local segment until {@code segmentRelease} accepts its start.
+   */
+  public Archiver(
+      TieredDisk disk, int retainedSegmentCount, int stepBytes, LongPredicate segmentRelease) {
+    this.segmentRelease = segmentRelease;
     Checks.checkRange("retainedSegmentCount", retainedSegmentCount, 2, Integer.MAX_VALUE);
     this.disk = disk;
     this.local = disk.getLocal();
@@ -170,7 +181,8 @@ public final class Archiver {
     // A restart takes the segments from the first local one on to be local.
     if (starts.equals(localStarts)
         && starts.size() > retainedSegmentCount
-        && starts.getFirst() < verifiedPosition) {
+        && starts.getFirst() < verifiedPosition
+        && segmentRelease.test(starts.getFirst())) {
       return deleteOldestSegment(starts.getFirst());
     }
     FilePart part = pending.isEmpty() ? disk.getParts().startMove() : null;
@@ -259,6 +271,12 @@ public final class Archiver {
         break;
       }
     }
+    StoredHorizon own = disk.getHorizon();
+    // Readers of the archive take its highest horizon, whose positions would be the other log's.
+    archive.listFiles().stream()
+        .filter(
+            name -> StoredHorizon.parseHeight(name).orElse(0) > (own == null ? 0 : own.getHeight()))
+        .forEach(name -> setCopyAside(archive, name));
     hasSetForeignCopiesAside = true;
   }
 

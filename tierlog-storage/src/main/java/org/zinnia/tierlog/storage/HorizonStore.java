@@ -15,7 +15,6 @@ import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.RetentionStore;
-import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -91,21 +90,13 @@ final class HorizonStore implements RetentionStore {
   @Override
   public synchronized boolean tryAddBase(Base base, CertifiedSnapshot snapshot) {
     long height = base.manifest().getHeight();
-    // A record of a later block is not appended yet, or is an uncommitted proposal, or is
-    // committed.
-    long position = state.findFirstProposalPosition(store.getAppendedPosition());
-    long endHeight = index.getHeight();
+
     if (height <= index.getSpans().getLast().getBase().height()
         || state.getTipLag() > 0
-        || store.getExecutableHeight(height) < endHeight) {
+        || lacksBlockAbove(height)) {
       return false;
     }
-    for (long next = height + 1; next <= endHeight; next++) {
-      position =
-          store.readBlock(next).batches().stream()
-              .mapToLong(StoredBatch::position)
-              .reduce(Math.min(position, index.readPosition(next)), Math::min);
-    }
+    long position = store.findFirstPositionAbove(height);
     long outcomeOffset =
         outcomes
             .getOutcomesAt(height)
@@ -115,6 +106,11 @@ final class HorizonStore implements RetentionStore {
     // The opening after a crash then finds a checkpoint above any horizon.
     store.requestCheckpoint();
     return true;
+  }
+
+  private boolean lacksBlockAbove(long height) {
+    long endHeight = index.getHeight();
+    return store.getExecutableHeight(height) < endHeight;
   }
 
   private BaseHeader writeBase(

@@ -101,12 +101,7 @@ public final class LogCursor implements BlockSource, CommitReader {
   /** Returns null if the log starts at the genesis. Nothing in the result is verified. */
   public @Nullable PrunedStart findPrunedStart() {
     StoredHorizon horizon = bounds.horizon();
-    return horizon == null
-        ? null
-        : new PrunedStart(
-            horizon.toHorizon(),
-            horizon.boundaries(),
-            new BaseFile(bounds.disk(), horizonHeight)::readState);
+    return horizon == null ? null : horizon.toPrunedStart(bounds.disk());
   }
 
   /** Opens a cursor whose next block is that at {@code height}. */

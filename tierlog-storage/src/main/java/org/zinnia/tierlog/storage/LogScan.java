@@ -3,8 +3,10 @@ package org.zinnia.tierlog.storage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.storage.LogRecord.SafetyEntry;
 import org.zinnia.tierlog.storage.LogRecord.SegmentHeader;
@@ -42,7 +44,13 @@ final class LogScan {
     this.owner = owner;
     firstOwnPosition = findFirstOwnPosition(disk);
     bounds = LogBounds.readBounds(disk);
-    readOwnRecord(bounds.getFirstPosition());
+    try {
+      var _ =
+          FastReads.callFastOnly(
+              () -> Optional.ofNullable(readOwnRecord(bounds.getFirstPosition())));
+    } catch (FastReads.SlowReadException _) {
+      // The first segment is archived, and the last one names the owner too.
+    }
     readOwnRecord(Positions.getSegmentStart(bounds.syncedPosition()));
     secret = Objects.requireNonNullElseGet(bounds.secret(), disk::drawSecret);
     IndexCheckpoint checkpoint = bounds.checkpoint();

@@ -296,7 +296,8 @@ final class OutcomeStore implements OutcomeTransfer {
                     previous == null ? readLogSize(leafIndex) : previous.getEndIndex(), codes);
         leaves.add(new OutcomeLeaf(nodes.getNode(0, leafIndex), previous));
       }
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       // The result ends before an unknown hash or log index.
     }
     return leaves;

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.core.port.LogLeaves;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.LogTip;
 import org.zinnia.tierlog.core.port.OutcomeTransfer;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -30,6 +31,7 @@ import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
+import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -58,6 +60,12 @@ import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
  * DamagedStoreException} on damage, which the next {@link #open} repairs.
  */
 public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoCloseable {
+
+  /**
+   * Four times the intervals of index checkpoints and of snapshots, so a restart needs older
+   * records only if execution is stuck, which must not fill the disk.
+   */
+  private static final long MAX_RESTART_BYTES = 1L << 30;
 
   private final FailStopDisk disk;
 
@@ -97,6 +105,15 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   private final long openedPosition;
 
   private @Nullable HighWaterMark mark;
+
+  /**
+   * With an index checkpoint from {@code checkpointPosition} on, a restart reads no record below
+   * {@code firstPosition}.
+   */
+  private record RestartBounds(long firstPosition, long checkpointPosition) {}
+
+  private volatile RestartBounds restartBounds = new RestartBounds(0, 0);
+  private volatile boolean isSnapshotRequested;
 
   private SegmentStore(
       FailStopDisk disk, Disk.Lock directoryLock, SegmentHeader owner, StoreOptions options) {
@@ -231,6 +248,12 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
   public static @Nullable Horizon findHorizon(Disk disk) {
     StoredHorizon horizon = StoredHorizon.read(disk);
     return horizon == null ? null : horizon.toHorizon();
+  }
+
+  /** Like {@link #findHorizon}, with what verifies it. */
+  public static @Nullable PrunedStart findPrunedStart(Disk disk) {
+    StoredHorizon horizon = StoredHorizon.read(disk);
+    return horizon == null ? null : horizon.toPrunedStart(disk);
   }
 
   /**
@@ -733,8 +756,58 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     events.sync();
     snapshots.writeSnapshot(height, chunks);
     largeStates.deleteUnusedFiles(height);
+    if (isSnapshotRequested && height > getSpans().getLast().baseHeight()) {
+      try {
+        restartBounds =
+            new RestartBounds(findFirstPositionAbove(height - 1), getAppendedPosition());
+      } catch (HistoryUnavailableException _) {
+        // The archiver requests another snapshot.
+      }
+      isSnapshotRequested = false;
+    }
     // Opening must not replay the blocks below: damage there would detach all later ones.
     requestCheckpoint();
+  }
+
+  @Override
+  public boolean isSnapshotRequested() {
+    return isSnapshotRequested;
+  }
+
+  /**
+   * Returns whether a restart works without the segment at {@code start}, and thus while its
+   * archive is down. If not, it has execution store a snapshot.
+   */
+  public boolean tryReleaseSegment(long start) {
+    long nextStart = Positions.getNextSegmentStart(start);
+    long laterCount =
+        Positions.getSegmentNumber(getAppendedPosition())
+            - (long) Positions.getSegmentNumber(nextStart);
+    if (laterCount * options.segmentBytes() >= MAX_RESTART_BYTES) {
+      return true;
+    }
+    RestartBounds bounds = restartBounds;
+    if (bounds.firstPosition() < nextStart) {
+      isSnapshotRequested = true;
+      return false;
+    }
+    IndexCheckpoint checkpoint = IndexCheckpoint.read(disk);
+    return checkpoint != null && checkpoint.position() >= bounds.checkpointPosition();
+  }
+
+  /** Returns a lower bound of the positions of the records of all blocks above {@code height}. */
+  long findFirstPositionAbove(long height) {
+    // A record of a later block is not appended yet, or is an uncommitted proposal, or is
+    // committed.
+    long position = state.findFirstProposalPosition(getAppendedPosition());
+    long endHeight = getCommittedHeight();
+    for (long next = height + 1; next <= endHeight; next++) {
+      position =
+          readBlock(next).batches().stream()
+              .mapToLong(StoredBatch::position)
+              .reduce(Math.min(position, state.getIndex().readPosition(next)), Math::min);
+    }
+    return position;
   }
 
   @Override

@@ -169,7 +169,8 @@ final class SpanOutcomes {
     MerkleAccumulator accumulator;
     try {
       accumulator = AccumulatorFile.joinFiles(List.of(nodes)).getAccumulator(leafCount);
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       return this;
     }
     lostLeaves.removeRange(new Span(leafCount, nodes.getLeafCount()));

@@ -7,6 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.Horizon;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -74,6 +75,10 @@ record StoredHorizon(
 
   long getHeight() {
     return base.manifest().getHeight();
+  }
+
+  PrunedStart toPrunedStart(Disk disk) {
+    return new PrunedStart(toHorizon(), boundaries, new BaseFile(disk, getHeight())::readState);
   }
 
   Horizon toHorizon() {

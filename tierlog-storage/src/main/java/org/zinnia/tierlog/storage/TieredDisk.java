@@ -5,9 +5,7 @@ import java.util.AbstractList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -16,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ArchiveUnavailableException;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.Checks;
@@ -49,7 +48,7 @@ public final class TieredDisk extends ForwardingDisk {
       Pattern.compile(LINK_PREFIX + "([0-9a-f]{16})(?:-([0-7][0-9a-f]{7}))?");
 
   private final Disk local;
-  private final Map<String, Runnable> failedReadsByName = new ConcurrentHashMap<>();
+  private final FailedReads failedReads;
   private final @Nullable Function<String, Archive> archiveOpener;
   private volatile @Nullable Archive archive;
   private volatile @Nullable String link;
@@ -73,7 +72,7 @@ public final class TieredDisk extends ForwardingDisk {
    * Reads which segments are where.
    *
    * @param archiveOpener returns the archive of the log with an id; null if none is configured
-   * @throws IllegalStateException if segments have been archived, and the archive has none.
+   * @throws IllegalArgumentException if segments have been archived, and no archive is configured.
    *     Treating them as lost would download them all again.
    */
   public TieredDisk(Disk local, @Nullable Function<String, Archive> archiveOpener) {
@@ -82,20 +81,39 @@ public final class TieredDisk extends ForwardingDisk {
     this.archiveOpener = archiveOpener;
     this.ownSegments = new OwnSegments(local, tiers, this::hasOtherVersion);
     this.parts = new ArchivedParts(local);
+    this.failedReads = new FailedReads(local);
     this.horizon = StoredHorizon.read(local);
     refreshTiers();
+    if (archive == null) {
+      checkSegmentsPresent();
+    }
+  }
+
+  /**
+   * For a command that needs the whole log, and so should fail early.
+   *
+   * @throws IllegalStateException if segments have been archived, and the archive has none
+   */
+  public void checkSegmentsPresent() {
     if (link != null && !isArchivePresent()) {
       String message =
-          "the log in %s has archived segments, but %s; if the archive is lost, delete the file %s, and the replica fetches that history from its peers"
+          "the log in %s has archived segments, but %s"
               .formatted(
                   local,
-                  archive == null ? "no archive directory is configured" : archive + " has none",
-                  link);
+                  describeLoss(
+                      archive == null
+                          ? "no archive directory is configured"
+                          : archive + " has none"));
       // A configured archive may be mounted later.
       throw archive == null
           ? new IllegalArgumentException(message)
           : new IllegalStateException(message);
     }
+  }
+
+  private String describeLoss(String cause) {
+    return "%s; if the archive is lost, stop the replica and delete the file %s, and it fetches that history from its peers"
+        .formatted(cause, link);
   }
 
   /** Returns the disk of a data directory and of its archive in {@code location}, if any. */
@@ -253,7 +271,7 @@ public final class TieredDisk extends ForwardingDisk {
     return lastLocalPosition;
   }
 
-  boolean hasLink() {
+  public boolean hasLink() {
     return link != null;
   }
 
@@ -341,17 +359,41 @@ public final class TieredDisk extends ForwardingDisk {
     local.syncDirectory();
   }
 
+  /** Returns whether the archive has the only copy of a file. */
+  public boolean needsArchive() {
+    return archive != null
+        && (firstLocalPosition > getFirstArchivedPosition() || parts.hasArchivedParts());
+  }
+
   /**
-   * Repeats the archive reads that have failed, until each has succeeded once.
+   * Checks that the archive is in place, and repeats the reads of it that have failed, also before
+   * a restart, until each has succeeded once. Only the process that has locked the directory calls
+   * it.
    *
-   * @throws HistoryUnavailableException at the first that fails again
+   * @throws HistoryUnavailableException at the first failure
    */
   public void retryFailedReads() {
-    failedReadsByName.forEach(
-        (name, read) -> {
-          read.run();
-          failedReadsByName.remove(name, read);
-        });
+    failedReads.retryReads((name, offset, length) -> tiers.read(name, offset, length));
+    // The check of the segments covers an archive that has any.
+    if (needsArchive() && firstLocalPosition <= getFirstArchivedPosition()) {
+      checkArchivePresent(Long.MAX_VALUE);
+    }
+  }
+
+  private void checkArchivePresent(long endPosition) {
+    if (!readArchive("its listing", () -> isArchivePresent(endPosition))) {
+      throw HistoryUnavailableException.createForArchive(
+          describeLoss(archive + " has no segments"));
+    }
+  }
+
+  /** An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere. */
+  private <T> T readArchive(String subject, Supplier<T> read) {
+    try {
+      return archiveReads.runRead(read);
+    } catch (UncheckedIOException e) {
+      throw HistoryUnavailableException.createForArchive(subject + ": " + e.getMessage());
+    }
   }
 
   private <T> T readTier(String name, Function<FileSource, T> read, Predicate<T> isFound) {
@@ -365,7 +407,9 @@ public final class TieredDisk extends ForwardingDisk {
       if (part == null && !isSegment) {
         return result;
       }
-      refreshTiers();
+      if (part == null || archive == null || !parts.hasArchivedCopy(part)) {
+        refreshTiers();
+      }
       boolean hasCopy =
           archive != null && (part == null ? isSealed(name) : parts.hasArchivedCopy(part));
       if (!isArchived(name) && (!hasCopy || local.hasFile(name))) {
@@ -374,21 +418,14 @@ public final class TieredDisk extends ForwardingDisk {
       }
     }
     FastReads.checkSlowReadAllowed();
-    // An archive that fails is not damage: the replica keeps voting, and readers ask elsewhere.
-    try {
-      T result = archiveReads.runRead(() -> read.apply(Objects.requireNonNull(archive)));
-      if (isFound.test(result)
-          || archiveReads.runRead(
-              () ->
-                  isArchivePresent(
-                      isSegment ? Positions.parseSegmentStart(name) + 1 : Long.MAX_VALUE))) {
-        return result;
-      }
-      throw HistoryUnavailableException.createForArchive(archive + " has no segments");
-    } catch (UncheckedIOException e) {
-      failedReadsByName.putIfAbsent(name, () -> readTier(name, read, isFound));
-      throw HistoryUnavailableException.createForArchive(name + ": " + e.getMessage());
+    Supplier<T> archived = () -> read.apply(Objects.requireNonNull(archive));
+    T result = readArchive(name, archived);
+    if (isFound.test(result)) {
+      return result;
     }
+    checkArchivePresent(isSegment ? Positions.parseSegmentStart(name) + 1 : Long.MAX_VALUE);
+    // The volume may have been mounted between the read and that check.
+    return readArchive(name, archived);
   }
 
   private boolean hasOtherVersion(long start) {
@@ -454,7 +491,8 @@ public final class TieredDisk extends ForwardingDisk {
 
     @Override
     public long getSize(String name) {
-      return readTier(name, disk -> disk.getSize(name), size -> size > 0);
+      return recordFailure(
+          name, 0, 1, () -> readTier(name, disk -> disk.getSize(name), size -> size > 0));
     }
 
     @Override
@@ -464,8 +502,24 @@ public final class TieredDisk extends ForwardingDisk {
 
     @Override
     public Bytes read(String name, long offset, int length, IntFunction<byte[]> allocator) {
-      return readTier(
-          name, disk -> disk.read(name, offset, length, allocator), bytes -> !bytes.isEmpty());
+      return recordFailure(
+          name,
+          offset,
+          length,
+          () ->
+              readTier(
+                  name,
+                  disk -> disk.read(name, offset, length, allocator),
+                  bytes -> !bytes.isEmpty()));
+    }
+
+    private <T> T recordFailure(String name, long offset, int length, Supplier<T> read) {
+      try {
+        return read.get();
+      } catch (ArchiveUnavailableException e) {
+        failedReads.addRead(name, offset, length);
+        throw e;
+      }
     }
   }
 }

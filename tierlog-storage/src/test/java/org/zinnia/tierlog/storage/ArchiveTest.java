@@ -273,7 +273,8 @@ class ArchiveTest {
     model.appendSyncedRecords(store, 40);
     assertThatThrownBy(() -> runUntilIdle(archiver)).hasMessageContaining("is not mounted");
     assertThat(VerifyFlag.isSet(local)).isFalse();
-    assertThatThrownBy(() -> new TieredDisk(local, _ -> new DiskArchive(archive)))
+    assertThatThrownBy(
+            () -> new TieredDisk(local, _ -> new DiskArchive(archive)).checkSegmentsPresent())
         .hasMessageContaining("has none");
     assertThatThrownBy(() -> new TieredDisk(local, null))
         .hasMessageContaining("no archive directory is configured");
@@ -415,11 +416,14 @@ class ArchiveTest {
 
   /** Bug 43. Invalid input gives exit code 2, after which no service manager starts it again. */
   @Test
-  void anArchiveThatIsLateAtAStartIsAFailureAndNotInvalidInput() {
+  void anArchiveThatIsLateForACommandIsAFailureAndNotInvalidInput() {
     appendSegments();
     runUntilIdle(createArchiver(local, archive));
 
-    assertThatThrownBy(() -> new TieredDisk(local, _ -> new DiskArchive(new MemoryDisk())))
+    assertThatThrownBy(
+            () ->
+                new TieredDisk(local, _ -> new DiskArchive(new MemoryDisk()))
+                    .checkSegmentsPresent())
         .isInstanceOf(IllegalStateException.class);
   }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.reflect.Reflection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -264,5 +266,48 @@ class PruningTest {
         .filter(name -> name.matches(".*[.](log|index|data|snapshot)"))
         .mapToLong(disk::getSize)
         .sum();
+  }
+
+  /** Bug 1165: each archived Merkle node of a proof cost a listing of the data directory. */
+  @Test
+  void readsAnArchivedPartWithoutListingTheDataDirectory() {
+    PrunedStore pruned = new PrunedStore(new SplittableRandom(1));
+    pruned.commitBlocks(300);
+    pruned.runArchiver();
+    AtomicInteger listingCount = new AtomicInteger();
+    Disk local =
+        Reflection.newProxy(
+            Disk.class,
+            (_, method, arguments) -> {
+              listingCount.addAndGet(method.getName().equals("listFiles") ? 1 : 0);
+              return method.invoke(pruned.local, arguments);
+            });
+    TieredDisk disk = new TieredDisk(local, _ -> new DiskArchive(pruned.archive));
+    listingCount.set(0);
+
+    assertThat(pruned.local.hasFile("log-nodes.index")).isFalse();
+    assertThat(disk.read("log-nodes.index", 0, 8).getLength()).isEqualTo(8);
+    assertThat(listingCount).hasValue(0);
+  }
+
+  /** Bug 1166: audits and imports started at the horizon of the abandoned log. */
+  @Test
+  void aRestoredDirectorySetsTheHigherHorizonOfItsArchiveAside() {
+    PrunedStore pruned = new PrunedStore(new SplittableRandom(1));
+    pruned.commitBlocks(30);
+    pruned.runArchiver();
+    MemoryDisk backup = pruned.local.copy();
+    pruned.commitBlocks(100);
+    pruned.pruneTo(pruned.addBase());
+    pruned.runArchiver();
+    assertThat(StoredHorizon.read(pruned.archive)).isNotNull();
+
+    TieredDisk restored = new TieredDisk(backup, _ -> new DiskArchive(pruned.archive));
+    ModelReplica.openStore(restored, StoreOptions.TINY.withSegmentBytes(1)).close();
+    Archiver archiver = new Archiver(restored, 2, 1 << 16);
+    while (archiver.runStep()) {}
+
+    assertThat(Positions.listSegmentStarts(pruned.archive)).isNotEmpty();
+    assertThat(StoredHorizon.read(pruned.archive)).isNull();
   }
 }

@@ -75,6 +75,9 @@ public interface ExecutionStore {
    */
   boolean tryMergeSpans();
 
+  /** Returns whether the store waits for a snapshot of the last span, to archive earlier blocks. */
+  boolean isSnapshotRequested();
+
   /** Makes all recorded outcomes durable. */
   void syncOutcomes();
 

@@ -5,7 +5,7 @@ package org.zinnia.tierlog.core.port;
  * archive that cannot be read. Another replica may serve the data.
  */
 public sealed class HistoryUnavailableException extends RuntimeException
-    permits BelowHorizonException {
+    permits ArchiveUnavailableException, BelowHorizonException {
   private static final long serialVersionUID = 1;
 
   /** Names the missing data by {@code description}, such as "block 7". */
@@ -25,7 +25,14 @@ public sealed class HistoryUnavailableException extends RuntimeException
             .formatted(batch, member, oldestBatch));
   }
 
+  /** For a caller that takes the data for lost: throws this if the archive has only failed. */
+  public void rethrowIfOutage() {
+    if (this instanceof ArchiveUnavailableException) {
+      throw this;
+    }
+  }
+
   public static HistoryUnavailableException createForArchive(String cause) {
-    return new HistoryUnavailableException("this replica cannot read its archive: ", cause);
+    return new ArchiveUnavailableException(cause);
   }
 }

@@ -77,8 +77,8 @@ final class CheckCommand {
     }
 
     @Override
-    public long readFirstIndex() throws IOException {
-      return logs.readFirstIndex();
+    public long readFirstIndex(int member) throws IOException {
+      return logs.readFirstIndex(member);
     }
 
     @Override

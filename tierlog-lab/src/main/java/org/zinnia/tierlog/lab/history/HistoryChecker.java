@@ -91,9 +91,9 @@ public final class HistoryChecker implements AutoCloseable {
     List<String> notes = new ArrayList<>(log.getNotes());
     if (log.getFirstIndex() > 0) {
       notes.add(
-          "the logs are pruned below index "
+          "logs are pruned below index "
               + log.getFirstIndex()
-              + ", where receipts and reads were compared only with each other");
+              + ", where receipts and reads were compared with each other and with what the others retain");
     }
     int remoteCount = (int) members.stream().filter(logs::isRemote).count();
     if (remoteCount > 0) {
@@ -127,8 +127,8 @@ public final class HistoryChecker implements AutoCloseable {
   }
 
   /**
-   * A replica that prunes while it is read seems to lack entries, so such a failure of pruned logs
-   * counts only if it persists.
+   * A replica that prunes while it is read seems to lack entries, so the merge is repeated if that
+   * explains every failure.
    */
   private void mergeLogs(LogSource logs, List<Integer> members, Set<Integer> damagedMembers)
       throws IOException {
@@ -136,8 +136,7 @@ public final class HistoryChecker implements AutoCloseable {
       log.mergeLogs(logs, members, damagedMembers);
       if (log.getFindings().isEmpty()
           || attempt == MAX_MERGE_ATTEMPTS
-          || log.getFindings().stream().anyMatch(MergedLog.Finding::isConflict)
-          || logs.readFirstIndex() == 0) {
+          || !log.areFindingsDueToPruning(logs)) {
         break;
       }
       log.close();

@@ -4,22 +4,31 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.LogEntry;
 import org.zinnia.tierlog.lab.cluster.LogReader;
+import org.zinnia.tierlog.lab.cluster.ReplicaDirectory;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.storage.FileDisk;
+import org.zinnia.tierlog.storage.SegmentStore;
 
 /** The logs in a lab's data directories, whether their replicas run or not. */
 public record LabLogs(LabDirectory lab) implements LogSource {
 
   @Override
-  public long readFirstIndex() throws IOException {
-    long firstIndex = 0;
-    for (int member : lab.getMembers()) {
-      if (lab.getReplica(member).isLocal()) {
-        firstIndex = Math.max(firstIndex, LogReader.readFirstIndex(lab, member));
-      }
+  public long readFirstIndex(int member) throws IOException {
+    ReplicaDirectory replica = lab.getReplica(member);
+    PrunedStart start =
+        replica.isLocal()
+            ? SegmentStore.findPrunedStart(new FileDisk(replica.findDataDirectory()))
+            : null;
+    if (start == null) {
+      return 0;
     }
-    return firstIndex;
+    var _ = start.verifyHorizon(Epoch.createFirst(lab.getGenesis(), Crypto.createNative()));
+    return start.horizon().base().summary().logSize();
   }
 
   @Override

@@ -30,8 +30,12 @@ public interface LogSource {
     return false;
   }
 
-  /** Returns the lowest index that no replica has pruned. */
-  default long readFirstIndex() throws IOException {
+  /**
+   * Returns the first index above the member's horizon.
+   *
+   * @throws InvalidProofException if the log has not outlived that horizon by its retention period
+   */
+  default long readFirstIndex(int member) throws IOException {
     return 0;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.lab.table.MappedTable;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 /**
  * The union of the honest replicas' logs. They are read in parallel: the first to reach an index
@@ -36,11 +38,43 @@ final class MergedLog implements AutoCloseable {
   /** Rows below it are immutable, and the volatile write publishes them. */
   private volatile long size;
 
-  /** The rows below it are pruned, and hold only what receipts have stated. */
+  /** By member: the first index above its verified horizon, before the merge. */
+  private final Map<Integer, Long> firstIndexes = new HashMap<>();
+
+  /**
+   * The highest of those. The rows below it have what other logs retain and what receipts state.
+   */
   private long firstIndex;
 
-  /** A violation. It is a conflict if a log has a wrong entry, and does not only lack one. */
-  record Finding(Promise promise, boolean isConflict, String message) {}
+  /** A violation. {@code lackingMember} is null unless that member's log only lacks an entry. */
+  record Finding(Promise promise, @Nullable Integer lackingMember, String message) {}
+
+  /**
+   * Returns whether each finding is of a log that lacks an entry and whose horizon has moved since.
+   */
+  boolean areFindingsDueToPruning(LogSource source) throws IOException {
+    for (Finding finding : List.copyOf(findings)) {
+      Integer member = finding.lackingMember();
+      if (member == null
+          || readFirstIndex(source, member) <= firstIndexes.getOrDefault(member, 0L)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long readFirstIndex(LogSource source, int member) throws IOException {
+    try {
+      return source.readFirstIndex(member);
+    } catch (InvalidProofException e) {
+      findings.add(
+          new Finding(
+              Promise.P1,
+              null,
+              "the horizon of member %d is invalid: %s".formatted(member, e.getMessage())));
+      return 0;
+    }
+  }
 
   List<Finding> getFindings() {
     return findings;
@@ -53,7 +87,10 @@ final class MergedLog implements AutoCloseable {
    */
   void mergeLogs(LogSource source, List<Integer> members, Set<Integer> damagedMembers)
       throws IOException {
-    firstIndex = source.readFirstIndex();
+    for (int member : members) {
+      firstIndexes.put(member, readFirstIndex(source, member));
+    }
+    firstIndex = Collections.max(firstIndexes.values());
     size = firstIndex;
     List<LogComparison> comparisons = new ArrayList<>();
     members.forEach(member -> comparisons.add(new LogComparison(member, firstIndex)));
@@ -72,7 +109,7 @@ final class MergedLog implements AutoCloseable {
       if (damagedMembers.contains(comparison.member)) {
         notes.add(message);
       } else {
-        findings.add(new Finding(Promise.P1, /* isConflict= */ false, message));
+        findings.add(new Finding(Promise.P1, comparison.member, message));
       }
     }
   }
@@ -108,8 +145,8 @@ final class MergedLog implements AutoCloseable {
   }
 
   /**
-   * Stores a receipt's entry if its index is pruned and still free, so that later receipts and
-   * reads are compared with it.
+   * Stores an entry if its index is pruned and still free, so that later receipts and reads are
+   * compared with it.
    */
   void addPrunedEntry(LogSource.Entry entry) {
     if (entry.index() < firstIndex && getEntry(entry.index()) == null) {
@@ -204,7 +241,11 @@ final class MergedLog implements AutoCloseable {
 
     @Override
     public void accept(LogSource.Entry entry) {
-      if (hasDiverged || entry.index() < getFirstIndex()) {
+      if (hasDiverged) {
+        return;
+      }
+      if (entry.index() < getFirstIndex()) {
+        compareRetainedEntry(entry);
         return;
       }
       if (entry.index() < prefixSize) {
@@ -212,7 +253,7 @@ final class MergedLog implements AutoCloseable {
         findings.add(
             new Finding(
                 Promise.P2,
-                /* isConflict= */ true,
+                null,
                 "member %d lists index %d after index %d"
                     .formatted(member, entry.index(), prefixSize - 1)));
         return;
@@ -222,6 +263,32 @@ final class MergedLog implements AutoCloseable {
       }
       while (!hasDiverged && prefixSize <= entry.index()) {
         compareNextIndex(prefixSize == entry.index() ? entry : null);
+      }
+    }
+
+    private @Nullable Integer findLackingMember(
+        LogSource.@Nullable Entry entry, LogSource.@Nullable Entry expected) {
+      if (entry == null) {
+        return member;
+      }
+      return expected == null ? (int) rows.getLong(prefixSize, SOURCE_MEMBER) : null;
+    }
+
+    /** Compares an entry that another log has pruned. */
+    private void compareRetainedEntry(LogSource.Entry entry) {
+      synchronized (MergedLog.this) {
+        addPrunedEntry(entry);
+        LogSource.Entry expected = getEntry(entry.index());
+        if (!entry.equals(expected)) {
+          hasDiverged = true;
+          findings.add(
+              new Finding(
+                  Promise.P2,
+                  null,
+                  "at index %d, member %d holds %s, but another member holds %s"
+                      .formatted(
+                          entry.index(), member, describeEntry(entry), describeEntry(expected))));
+        }
       }
     }
 
@@ -235,7 +302,7 @@ final class MergedLog implements AutoCloseable {
       findings.add(
           new Finding(
               Promise.P2,
-              entry != null && expected != null,
+              findLackingMember(entry, expected),
               "at index %d, member %d holds %s, but member %d holds %s"
                   .formatted(
                       prefixSize,

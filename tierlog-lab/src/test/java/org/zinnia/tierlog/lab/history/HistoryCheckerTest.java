@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import org.zinnia.tierlog.lab.fault.FaultAction;
 import org.zinnia.tierlog.lab.history.HistoryEvent.Completion;
 import org.zinnia.tierlog.lab.history.HistoryEvent.ReadEntry;
 import org.zinnia.tierlog.lab.history.HistoryEvent.Submit;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 
 class HistoryCheckerTest {
   private final RunFixture run = new RunFixture();
@@ -62,6 +64,49 @@ class HistoryCheckerTest {
 
     run.entriesAboveGap.get(7).set(1, new LogSource.Entry(5, createId(5), createHash(99)));
     assertViolation(Promise.P2, "at index 5, member 7 holds");
+  }
+
+  /** Bug 1161: one replica's horizon hid the entries that the others still had. */
+  @Test
+  void comparesEntriesThatOnlySomeReplicasHavePruned() throws IOException {
+    run.firstIndexes = member -> member == 0 ? 4 : 1;
+    assertPasses();
+
+    run.logs.get(7).set(2, new LogSource.Entry(2, createId(2), createHash(99)));
+    assertViolation(Promise.P2, "at index 2");
+
+    run.replaceEntry(2, createId(2), createHash(99));
+    assertViolation(Promise.P1, "at index 2");
+  }
+
+  /** Bug 1161: a replica that had pruned too early hid the loss. */
+  @Test
+  void detectsAHorizonWithoutAValidProof() throws IOException {
+    run.firstIndexes =
+        member -> {
+          InvalidProofException.checkProof(
+              member != 3, "height 9 is younger than the retention period");
+          return 0;
+        };
+    assertViolation(Promise.P1, "the horizon of member 3 is invalid");
+  }
+
+  /** Bug 1161: on a pruned log, every failure was retried until it went away. */
+  @Test
+  void repeatsAFailedReadOnlyIfThatReplicaHasPrunedMeanwhile() throws IOException {
+    AtomicInteger readCount = new AtomicInteger();
+    run.firstIndexes = _ -> 1;
+    run.onRead =
+        member -> {
+          if (member == 5 && readCount.incrementAndGet() == 1) {
+            throw new IllegalStateException("checksum mismatch");
+          }
+        };
+    assertViolation(Promise.P1, "the log of member 5 is unreadable");
+
+    readCount.set(0);
+    run.firstIndexes = member -> member == 5 && readCount.get() > 0 ? 2 : 1;
+    assertPasses();
   }
 
   @Test

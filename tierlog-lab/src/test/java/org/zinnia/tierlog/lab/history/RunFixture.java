@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.history;
 
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.lab.fault.FaultAction;
 import org.zinnia.tierlog.lab.history.HistoryEvent.Completion;
@@ -28,6 +32,12 @@ final class RunFixture {
   final List<List<LogSource.Entry>> logs = new ArrayList<>();
   final Map<Integer, List<LogSource.Entry>> entriesAboveGap = new HashMap<>();
   final Set<Integer> unreadableMembers = new HashSet<>();
+
+  /** Each member's first index above its horizon. */
+  IntToLongFunction firstIndexes = _ -> 0;
+
+  /** Runs before each read of a member's log. */
+  IntConsumer onRead = _ -> {};
 
   RunFixture() {
     for (int member = 0; member < 8; member++) {
@@ -99,15 +109,26 @@ final class RunFixture {
     return HistoryChecker.checkHistory(
         file,
         COMMITTEES,
-        (member, consumer) -> {
-          if (unreadableMembers.contains(member)) {
-            throw new IllegalStateException("checksum mismatch");
+        new LogSource() {
+          @Override
+          public long readFirstIndex(int member) {
+            return firstIndexes.applyAsLong(member);
           }
-          logs.get(member).forEach(consumer);
-          List<LogSource.Entry> later = entriesAboveGap.getOrDefault(member, List.of());
-          return later.isEmpty()
-              ? List.of()
-              : List.of(new LogSource.Range(later.getFirst().index(), later::forEach));
+
+          @Override
+          public List<Range> readLog(int member, Consumer<Entry> consumer) {
+            onRead.accept(member);
+            if (unreadableMembers.contains(member)) {
+              throw new IllegalStateException("checksum mismatch");
+            }
+            logs.get(member).stream()
+                .filter(entry -> entry.index() >= firstIndexes.applyAsLong(member))
+                .forEach(consumer);
+            List<LogSource.Entry> later = entriesAboveGap.getOrDefault(member, List.of());
+            return later.isEmpty()
+                ? List.of()
+                : List.of(new LogSource.Range(later.getFirst().index(), later::forEach));
+          }
         });
   }
 }

@@ -213,7 +213,8 @@ final class BlockCopy {
     try {
       reads.runRead(() -> store.readTip(height), "tip", height);
       return true;
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       return false;
     }
   }
@@ -296,7 +297,8 @@ final class BlockCopy {
     try {
       return reads.runRead(
           () -> salvage.getLogNodes().getAccumulator(leafCount), "peaks", leafCount);
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       return null;
     }
   }

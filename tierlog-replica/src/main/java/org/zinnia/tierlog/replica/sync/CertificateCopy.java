@@ -60,7 +60,8 @@ record CertificateCopy(ReplicaStore store, EpochChain epochs, DeferredReads read
       return height > 0 && store.getContiguousHeight(height - 1) >= height
           ? store.readBlock(height)
           : null;
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       return null;
     }
   }

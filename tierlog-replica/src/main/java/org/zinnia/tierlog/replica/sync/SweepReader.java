@@ -170,7 +170,8 @@ record SweepReader(ReplicaStore store, Network network) {
       for (long index = firstIndex; index < endIndex; index++) {
         leaves.add(new OutcomeLeaf(nodes.getNode(0, index), null));
       }
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       // The answer ends before an unknown leaf.
     }
     return leaves;
@@ -182,7 +183,8 @@ record SweepReader(ReplicaStore store, Network network) {
       return new MerkleRangeProof(
           nodes.proveLeaf(firstIndex, leafCount),
           nodes.proveLeaf(firstIndex + count - 1, leafCount));
-    } catch (HistoryUnavailableException _) {
+    } catch (HistoryUnavailableException e) {
+      e.rethrowIfOutage();
       return null;
     }
   }

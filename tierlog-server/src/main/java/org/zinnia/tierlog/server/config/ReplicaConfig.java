@@ -171,16 +171,29 @@ public record ReplicaConfig(
 
   /** Returns the data directory together with its archive. */
   public TieredDisk openDisk() {
-    return openDisk(new FileDisk(dataDirectory));
+    checkArchiveLocation();
+    TieredDisk disk = openDisk(new FileDisk(dataDirectory));
+    disk.checkSegmentsPresent();
+    return disk;
   }
 
-  /** Returns {@code dataDisk} together with its archive. */
+  /**
+   * Returns {@code dataDisk} together with its archive, which may be down if the directory has used
+   * it.
+   */
   public TieredDisk openDisk(Disk dataDisk) {
+    TieredDisk disk = TieredDisk.open(dataDisk, archive == null ? null : archive.location());
+    if (!disk.hasLink()) {
+      checkArchiveLocation();
+    }
+    return disk;
+  }
+
+  private void checkArchiveLocation() {
     if (archive != null) {
       archive.location().checkMounted();
       archive.location().checkSettings();
     }
-    return TieredDisk.open(dataDisk, archive == null ? null : archive.location());
   }
 
   /**

@@ -2,7 +2,9 @@ package org.zinnia.tierlog.server.monitoring;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
@@ -78,6 +80,10 @@ public final class HealthChecks {
         return Optional.of(
             "no block has been committed within " + timeoutMs + " ms of this request");
       }
+      // The others commit that block without this replica's disk.
+      replica.probeDisk().get(PROBE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      return Optional.of("slow disk: a sync has not ended within " + PROBE_TIMEOUT_MS + " ms");
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       return Optional.of("the check was interrupted");

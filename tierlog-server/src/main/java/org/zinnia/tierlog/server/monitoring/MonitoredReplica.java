@@ -41,6 +41,9 @@ public interface MonitoredReplica {
   /** Completes once the protocol thread has handled the events that it has now. */
   CompletableFuture<Void> probeProtocolThread();
 
+  /** Completes once a sync of the log has ended that started after this call. */
+  CompletableFuture<Void> probeDisk();
+
   /** Returns whether the replica has committed a block that is newer than this call, in time. */
   boolean commitFreshNonce(Duration timeout) throws InterruptedException;
 }

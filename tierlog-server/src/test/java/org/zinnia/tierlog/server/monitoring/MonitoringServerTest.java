@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -149,6 +150,7 @@ class MonitoringServerTest {
     Parameters parameters =
         new Parameters(100, 50, 6000, 1000, 13_000, 13_000, 5, 8 << 20, 86_400_000, "", null);
     List<Duration> timeouts = new ArrayList<>();
+    AtomicBoolean isDiskHung = new AtomicBoolean();
     MonitoredReplica proxy =
         (MonitoredReplica)
             Proxy.newProxyInstance(
@@ -157,6 +159,8 @@ class MonitoringServerTest {
                 (_, method, arguments) ->
                     switch (method.getName()) {
                       case "getParameters" -> parameters;
+                      case "probeDisk" ->
+                          isDiskHung.get() ? new CompletableFuture<Void>() : replica.probeDisk();
                       case "commitFreshNonce" -> timeouts.add((Duration) arguments[0]);
                       default -> method.invoke(replica, arguments);
                     });
@@ -166,6 +170,10 @@ class MonitoringServerTest {
         () -> HealthChecks.confirmReadiness(proxy, /* needsHistory= */ true).isEmpty());
 
     assertThat(timeouts.getLast()).isGreaterThan(Duration.ofSeconds(4 * 6));
+
+    // Bug 1050: the replica's own status reports a hung disk only after 8 s.
+    isDiskHung.set(true);
+    assertThat(HealthChecks.confirmReadiness(proxy, /* needsHistory= */ false)).isPresent();
   }
 
   private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
