@@ -31,6 +31,12 @@ public final class LedgerTables {
   /** From 0 to the number of opened accounts, and from 1 to that of all reserved legs. */
   public static final Table TOTALS = new Table(7, "totals", Long.BYTES);
 
+  /**
+   * From this key plus a member's id, {@link #TOTALS} has that member's part of the opened
+   * accounts.
+   */
+  public static final long FIRST_MEMBER_TOTAL_KEY = 256;
+
   /** Reservations that expire within one such interval share pages of {@link #EXPIRIES}. */
   public static final int EXPIRY_INTERVAL_MS = 1000;
 

@@ -2,18 +2,27 @@ package org.zinnia.tierlog.ledger.settlement;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.application.BlockContext;
+import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.State;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRow;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.state.RowPage;
+import org.zinnia.tierlog.runtime.BuiltInContext;
 
 /** Opens, closes, funds and defunds accounts. */
 final class AccountRules {
+  /** A page of the state takes the heap of about this many accounts that share one. */
+  private static final int NEW_PAGE_CHARGE = 32;
+
   private final LedgerSettings settings;
   private final Balances balances;
 
@@ -37,7 +46,7 @@ final class AccountRules {
     }
   }
 
-  Outcome openAccount(BlockContext context, int signer, LedgerInstruction.OpenAccount open) {
+  Outcome openAccount(BuiltInContext context, int signer, LedgerInstruction.OpenAccount open) {
     State state = context.getState();
     if (open.account().member() != signer) {
       return Outcome.NOT_ACCOUNT_OWNER;
@@ -52,14 +61,34 @@ final class AccountRules {
     if (Balances.findRow(state, key) != null) {
       return Outcome.ACCOUNT_EXISTS;
     }
+    boolean hasShares = context.getProtocolVersion() >= ProtocolVersion.RESERVATION_TERMS;
+    int charge = hasShares && isPageEmpty(state, key) ? NEW_PAGE_CHARGE : 1;
+    long shareKey = LedgerTables.FIRST_MEMBER_TOTAL_KEY + signer;
+    long ownCount = state.getLong(LedgerTables.TOTALS, shareKey, 0);
     if (open.account().index() >= settings.getMaxAccountCount()
-        || !LedgerTotal.OPENED_ACCOUNTS.hasCapacity(state, 1)) {
+        || !LedgerTotal.OPENED_ACCOUNTS.hasCapacity(
+            context, settings.getActiveMemberCount(), ownCount, charge)) {
       return Outcome.LIMIT_EXCEEDED;
     }
-    LedgerTotal.OPENED_ACCOUNTS.addCount(state, 1);
+    LedgerTotal.OPENED_ACCOUNTS.addCount(state, charge);
+    if (hasShares) {
+      state.putLong(LedgerTables.TOTALS, shareKey, ownCount + charge);
+    }
     Balances.writeAccount(state, key, new AccountRow(false, packedCurrency, 0));
     LedgerEvents.emitExecuted(context, signer, signer);
     return Outcome.OPENED;
+  }
+
+  private static boolean isPageEmpty(State state, long key) {
+    long firstKey = key - key % RowPage.SLOT_COUNT;
+    return Stream.of(LedgerTables.ACCOUNTS, LedgerTables.ACCOUNT_PROFILES)
+        .map(
+            table ->
+                Query.selectRange(
+                    table,
+                    LongCodec.encodeKey(firstKey),
+                    LongCodec.encodeKey(firstKey + RowPage.SLOT_COUNT - 1)))
+        .allMatch(page -> state.listRows(page, 1).isEmpty());
   }
 
   /** The row stays, so that an account id never denotes two accounts or two currencies. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
+import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
@@ -24,11 +25,14 @@ final class LedgerSettings {
 
   private final Map<CurrencyCode, Integer> issuers = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
+  private final int activeMemberCount;
   private @Nullable CurrencyCode defaultCurrency;
   private int maxAccountCount = 1 << 16;
   private int maxReservedLegCount = 1 << 14;
 
   LedgerSettings(ApplicationConfiguration configuration) {
+    activeMemberCount =
+        (int) Math.max(1, configuration.members().stream().filter(MemberInfo::isActive).count());
     for (Map.Entry<String, String> setting : configuration.settings().entrySet()) {
       try {
         parseSetting(setting.getKey(), setting.getValue(), configuration.members().size());
@@ -73,6 +77,10 @@ final class LedgerSettings {
         value,
         maximum);
     return Integer.parseInt(value);
+  }
+
+  int getActiveMemberCount() {
+    return activeMemberCount;
   }
 
   List<String> listErrors() {

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.runtime.BuiltInContext;
 
 /**
  * Creates, posts, voids and expires reservations. Each of the last three removes the reservation,
@@ -29,7 +30,7 @@ final class ReservationRules {
     this.balances = balances;
   }
 
-  Outcome createReservation(BlockContext context, long id, Reservation reservation) {
+  Outcome createReservation(BuiltInContext context, long id, Reservation reservation) {
     State state = context.getState();
     if (countPaidLegs(reservation, reservation.member()) == 0) {
       return Outcome.NOT_PAYER_MEMBER;
@@ -46,7 +47,11 @@ final class ReservationRules {
         return outcome;
       }
     }
-    if (!LedgerTotal.RESERVED_LEGS.hasCapacity(state, reservation.legs().size())) {
+    if (!LedgerTotal.RESERVED_LEGS.hasCapacity(
+        context,
+        settings.getActiveMemberCount(),
+        state.getLong(LedgerTables.MEMBERS, reservation.member(), 0),
+        reservation.legs().size())) {
       return Outcome.LIMIT_EXCEEDED;
     }
     long legCount = addLegCount(state, reservation.member(), reservation.legs().size());

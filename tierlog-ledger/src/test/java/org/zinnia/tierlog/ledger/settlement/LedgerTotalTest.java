@@ -53,8 +53,52 @@ class LedgerTotalTest {
         new LedgerInstruction.Reserve(Transfer.NO_EXPIRY, Collections.nCopies(legCount, leg)));
   }
 
+  /** Bug 1133. */
+  @Test
+  void noMemberTakesTheReservedLegsOfAnother() {
+    for (int member = 0; member < 4; member++) {
+      int legCount = 0;
+      while (reserveLegs(member, Leg.MAX_COUNT) == Outcome.RESERVED) {
+        legCount += Leg.MAX_COUNT;
+      }
+      assertThat(legCount).isEqualTo((1 << 20) / 4);
+    }
+    assertThat(executeInstruction(0, new LedgerInstruction.VoidReservation(0)))
+        .isEqualTo(Outcome.VOIDED);
+    assertThat(reserveLegs(3, 1)).isEqualTo(Outcome.LIMIT_EXCEEDED);
+    assertThat(reserveLegs(0, Leg.MAX_COUNT)).isEqualTo(Outcome.RESERVED);
+  }
+
+  /** Bug 1133. */
+  @Test
+  void anAccountThatIsAloneInItsPageIsChargedForThePage() {
+    ApplicationConfiguration large =
+        new ApplicationConfiguration(
+            Collections.nCopies(1000, CONFIGURATION.members().getFirst()),
+            Map.of("default_currency", "EUR", "max_accounts_per_member", "16777216"));
+    runtime.applyConfiguration(large);
+    int share = (1 << 24) / 1000;
+
+    assertThat(openAccounts(0, 256)).isEqualTo(share / 32);
+    assertThat(openAccounts(1, 1)).isBetween(share * 8 / 10, share);
+  }
+
+  /** Returns how many accounts {@code member} can open, {@code stride} indexes apart. */
+  private int openAccounts(int member, int stride) {
+    int count = 0;
+    while (count < 60_000
+        && executeInstruction(
+                member,
+                new LedgerInstruction.OpenAccount(new AccountId(member, (count + 1) * stride), EUR))
+            == Outcome.OPENED) {
+      count++;
+    }
+    return count;
+  }
+
   @Test
   void limitsTheReservedLegsOfAllMembersUntilSomeAreReleased() {
+    runtime.setProtocolVersion(4);
     for (int index = 0; index < (1 << 21) / Leg.MAX_COUNT; index++) {
       assertThat(reserveLegs(index % 3, Leg.MAX_COUNT)).isEqualTo(Outcome.RESERVED);
     }
@@ -74,6 +118,7 @@ class LedgerTotalTest {
         LongCodec.encodeKey(LedgerTotal.OPENED_ACCOUNTS.key()),
         LongCodec.encodeValue((1 << 25) - 1));
     runtime = createRuntime(state.createSnapshot());
+    runtime.setProtocolVersion(4);
     AccountId account = new AccountId(0, 1);
 
     assertThat(executeInstruction(0, new LedgerInstruction.OpenAccount(account, EUR)))
