@@ -19,6 +19,10 @@
       <artifactId>tierlog-application</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tech.pegasys</groupId>
       <artifactId>jblst</artifactId>
     </dependency>

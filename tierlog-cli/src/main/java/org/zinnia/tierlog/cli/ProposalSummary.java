@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.PrintableText;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
@@ -18,6 +17,7 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceKey;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.MemberChecks;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
@@ -27,7 +27,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
-import org.zinnia.tierlog.server.config.MemberChecks;
+import org.zinnia.tierlog.server.config.CertificateCheck;
 
 /**
  * What a proposal does, for the people who sign it.
@@ -51,8 +51,8 @@ record ProposalSummary(
       MemberDescriptor.checkName(leaderRegion);
     }
     proposal.verify(epoch);
-    MemberChecks.checkChanges(
-        listSitesByMember(current), listSitesByMember(current.applyProposal(proposal)));
+    MemberChecks.checkChanges(current, current.applyProposal(proposal), epoch.getCrypto().ed25519())
+        .forEach(CertificateCheck::checkCertificate);
     ApplicationSpec application = proposal.application();
     // A proposer's jar never runs in a process that can read a signer's key.
     if (application != null && application.jarSha256() == null) {
@@ -149,19 +149,6 @@ record ProposalSummary(
         previous == null ? Map.of() : describeMember(previous),
         describeMember(description),
         lines);
-  }
-
-  /** Lists both sites of each member, since either may vote. */
-  private static List<List<Member>> listSitesByMember(Configuration configuration) {
-    return List.copyOf(
-        configuration.listNodes().stream()
-            .filter(id -> !NodeIds.isObserver(id) || NodeIds.isStandby(id))
-            .collect(
-                Collectors.groupingBy(
-                    NodeIds::getOwner,
-                    TreeMap::new,
-                    Collectors.mapping(configuration::findSite, Collectors.toList())))
-            .values());
   }
 
   String formatText() {

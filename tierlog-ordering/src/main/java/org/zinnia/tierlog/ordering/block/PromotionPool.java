@@ -52,7 +52,7 @@ final class PromotionPool {
 
   /** Returns a promotion that a block with the timestamp {@code timestampMs} may hold, or null. */
   @Nullable Promotion findPromotion(long timestampMs) {
-    return streamUnexpired(timestampMs).findFirst().orElse(null);
+    return streamTimely(timestampMs).findFirst().orElse(null);
   }
 
   /**
@@ -63,7 +63,7 @@ final class PromotionPool {
     if (watchedMembers.isEmpty()) {
       return List.of();
     }
-    return streamUnexpired(committed.timestampMs())
+    return streamTimely(committed.timestampMs())
         .filter(promotion -> watchedMembers.get(promotion.member()))
         .limit(1)
         .<PeerMessage>map(
@@ -72,8 +72,11 @@ final class PromotionPool {
         .toList();
   }
 
-  private Stream<Promotion> streamUnexpired(long timestampMs) {
+  private Stream<Promotion> streamTimely(long timestampMs) {
     return promotionsByMember.values().stream()
-        .filter(promotion -> !promotion.hasExpired(epoch, timestampMs));
+        .filter(
+            promotion ->
+                !promotion.hasExpired(epoch, timestampMs)
+                    && !promotion.isPremature(epoch, timestampMs));
   }
 }

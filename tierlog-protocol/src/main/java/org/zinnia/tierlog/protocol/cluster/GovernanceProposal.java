@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -234,6 +235,11 @@ public record GovernanceProposal(
                 next.observers().listGoverned().stream())
             .toList());
     listDescriptions().forEach(member -> member.verifyPossession(epoch.getCrypto().bls()));
+    if (current.version() >= ProtocolVersion.RESERVATION_TERMS) {
+      Ed25519Scheme scheme = epoch.getCrypto().ed25519();
+      MemberChecks.checkChanges(current, next, scheme);
+      listDescriptions().forEach(member -> MemberChecks.checkDescription(member, scheme));
+    }
   }
 
   @Override

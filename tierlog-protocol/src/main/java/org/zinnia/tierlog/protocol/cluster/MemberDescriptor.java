@@ -35,6 +35,15 @@ public record MemberDescriptor(Member member, Bytes signature) {
 
   /** Rejects a member whose name, region or addresses no descriptor may have. */
   public static void checkText(Member member) {
+    checkNamesAndHosts(member);
+    Checks.checkArgument(
+        !member.peerAddress().equals(member.clientAddress()),
+        "member %s has %s as both its peer and its client address",
+        member.name(),
+        member.peerAddress());
+  }
+
+  static void checkNamesAndHosts(Member member) {
     checkName(member.name());
     checkName(member.region());
     for (Address address : List.of(member.peerAddress(), member.clientAddress())) {
@@ -48,11 +57,6 @@ public record MemberDescriptor(Member member, Bytes signature) {
           member.name(),
           address);
     }
-    Checks.checkArgument(
-        !member.peerAddress().equals(member.clientAddress()),
-        "member %s has %s as both its peer and its client address",
-        member.name(),
-        member.peerAddress());
   }
 
   /** Signs {@code member} with the private half of its vote key. */

@@ -78,6 +78,10 @@ public record MemberRecord(int member, long logTimeMs, Action action, int keyInd
 
     try {
       var _ = configuration.applyMemberRecord(this, logTimeMs);
+      Member description = findDescription();
+      if (description != null && configuration.version() >= ProtocolVersion.RESERVATION_TERMS) {
+        MemberChecks.checkDescription(description, epoch.getCrypto().ed25519());
+      }
       return null;
     } catch (IllegalArgumentException e) {
       return String.valueOf(e.getMessage());

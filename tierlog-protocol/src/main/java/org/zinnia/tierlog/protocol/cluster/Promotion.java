@@ -56,6 +56,12 @@ public record Promotion(int member, long logTimeMs, Nonce nonce, Bytes signature
     return timestampMs - logTimeMs > getLifetimeMs(epoch);
   }
 
+  /** A time in the future would extend the lifetime, which bounds how far behind a learner is. */
+  public boolean isPremature(Epoch epoch, long timestampMs) {
+    return logTimeMs > timestampMs
+        && epoch.getConfiguration().version() >= ProtocolVersion.RESERVATION_TERMS;
+  }
+
   @Override
   public Map<Integer, Nonce> getNoncesByPromotedMember() {
     return Map.of(member, nonce);
@@ -71,9 +77,12 @@ public record Promotion(int member, long logTimeMs, Nonce nonce, Bytes signature
           .formatted(member, timestampMs - logTimeMs, getLifetimeMs(epoch));
     }
     Bytes key = epoch.getMember(member).replyKey();
-    return epoch.getCrypto().ed25519().verify(key, createMessage(epoch), signature)
-        ? null
-        : "learner " + member + " has not signed its promotion in epoch " + epoch.getNumber();
+    if (!epoch.getCrypto().ed25519().verify(key, createMessage(epoch), signature)) {
+      return "learner " + member + " has not signed its promotion in epoch " + epoch.getNumber();
+    }
+    return isPremature(epoch, timestampMs)
+        ? "learner %d is %d ms ahead of the log".formatted(member, logTimeMs - timestampMs)
+        : null;
   }
 
   private Bytes createMessage(Epoch epoch) {

@@ -26,6 +26,11 @@ public final class CachingEd25519Scheme implements Ed25519Scheme {
   }
 
   @Override
+  public boolean isValidPublicKey(Bytes publicKey) {
+    return scheme.isValidPublicKey(publicKey);
+  }
+
+  @Override
   public boolean verify(Bytes publicKey, Bytes message, Bytes signature) {
     // The fixed lengths make the concatenation unambiguous.
     if (publicKey.getLength() != PUBLIC_KEY_BYTES || signature.getLength() != SIGNATURE_BYTES) {

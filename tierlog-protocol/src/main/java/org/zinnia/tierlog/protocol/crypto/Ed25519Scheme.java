@@ -11,6 +11,14 @@ public interface Ed25519Scheme {
 
   Signer createSigner(Bytes secret);
 
+  /**
+   * Returns whether {@code publicKey} is a point of the prime-order group. A simulated scheme
+   * accepts any.
+   */
+  default boolean isValidPublicKey(Bytes publicKey) {
+    return true;
+  }
+
   /** Returns false for a malformed key or signature, too. */
   boolean verify(Bytes publicKey, Bytes message, Bytes signature);
 }

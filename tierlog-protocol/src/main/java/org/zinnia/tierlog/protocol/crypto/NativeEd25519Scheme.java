@@ -12,6 +12,7 @@ import java.security.spec.NamedParameterSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -61,6 +62,11 @@ public final class NativeEd25519Scheme implements Ed25519Scheme {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot create an Ed25519 signer", e);
     }
+  }
+
+  @Override
+  public boolean isValidPublicKey(Bytes publicKey) {
+    return Ed25519.validatePublicKeyFull(publicKey.toArray(), 0);
   }
 
   @Override

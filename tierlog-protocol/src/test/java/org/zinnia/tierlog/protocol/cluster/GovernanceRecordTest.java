@@ -236,6 +236,17 @@ class GovernanceRecordTest {
         new NextEpoch(Hash.ZERO, List.of(), promotion), NextEpoch::decode);
   }
 
+  /** Bug 1135. */
+  @Test
+  void aPromotionFromTheFutureIsInvalid() {
+    Epoch epoch = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+    Promotion promotion =
+        Promotion.sign(epoch, 7, 5, new Nonce(1, 2), CRYPTO.ed25519().createSigner(createKey(7)));
+
+    assertThat(promotion.findFault(epoch, 4)).contains("ahead of the log");
+    assertThat(promotion.findFault(epoch, 5)).isNull();
+  }
+
   @Test
   void anInvalidProposalIsRejectedWithItsCause() {
     Member unproven = createMember(7, createMember(8).possessionProof(), 1);
@@ -275,19 +286,19 @@ class GovernanceRecordTest {
       Member member =
           epoch
               .getMember(0)
-              .withClientKeys(keys.stream().map(GovernanceRecordTest::createKey).toList());
+              .withClientKeys(keys.stream().map(GovernanceRecordTest::createClientKey).toList());
       epoch = apply(epoch, List.of(new MemberChange(0, member)), List.of());
-      assertThat(epoch.getConfiguration().findClientKeyIndex(0, createKey(10))).isOne();
+      assertThat(epoch.getConfiguration().findClientKeyIndex(0, createClientKey(10))).isOne();
     }
 
     assertThat(epoch.getConfiguration().memberships().getFirst().clientKeySlots())
-        .containsExactly(createKey(12), createKey(10), createKey(11));
+        .containsExactly(createClientKey(12), createClientKey(10), createClientKey(11));
   }
 
   @Test
   void onlyANewVoteKeyLiftsTheBarOfADoubleSigner() {
     Epoch barred = startNext(FIRST, null, List.of(5, 6));
-    Member sameVoteKey = FIRST.getMember(5).withClientKeys(List.of(createKey(10)));
+    Member sameVoteKey = FIRST.getMember(5).withClientKeys(List.of(createClientKey(11)));
 
     Epoch next =
         apply(
@@ -444,6 +455,10 @@ class GovernanceRecordTest {
     return new MemberChange(id, createMember(id, FIRST.getMember(id).possessionProof(), 1, key));
   }
 
+  private static Bytes createClientKey(int index) {
+    return CRYPTO.ed25519().createSigner(createKey(index)).getPublicKey();
+  }
+
   private static Bytes createKey(int index) {
     return SigningCluster.createHash(index).toBytes();
   }
@@ -458,7 +473,7 @@ class GovernanceRecordTest {
 
   private static Member createMember(
       int keyIndex, Bytes possessionProof, int accountCount, GovernanceKey governanceKey) {
-    Address address = new Address("127.0.0.1", 1000);
+    Address address = new Address("127.0.0.1", 1000 + keyIndex);
     return new Member(
         "bank-" + keyIndex,
         "east",
@@ -468,7 +483,7 @@ class GovernanceRecordTest {
         possessionProof,
         CRYPTO.ed25519().createSigner(createKey(keyIndex)).getPublicKey(),
         createKey(-1 - keyIndex),
-        List.of(createKey(keyIndex)),
+        List.of(createClientKey(keyIndex)),
         accountCount,
         0,
         governanceKey);

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
@@ -67,6 +68,40 @@ class MemberRecordTest {
     applyRecords(record);
     applyRecords(signRecord(0, SWITCH));
     assertThat(record.findFault(epoch)).contains("has not signed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1138: nothing ties an observer's certificate to its member",
+      withExceptions = AssertionError.class)
+  void aLiarCannotRegisterTheCertificateOfAnotherMembersObserverFirst() {
+    MemberRecord copied = signRecord(2, new ObserverChange(2002, OBSERVER));
+    if (copied.findFault(epoch) == null) {
+      applyRecords(copied);
+    }
+
+    assertThat(signRecord(1, new ObserverChange(2001, OBSERVER)).findFault(epoch)).isNull();
+  }
+
+  /** Bug 1134. */
+  @Test
+  void fromVersionFiveNoRecordListsAMalformedOrSharedClientKey() {
+    Member malformed = OBSERVER.withClientKeys(List.of(Bytes.wrap(new byte[32])));
+    Member shared = createNode(12, 1).withClientKeys(epoch.getMember(1).clientKeys());
+    List<MemberChange> changes = List.of(new MemberChange(0, shared));
+
+    assertThat(signRecord(1, new ObserverChange(2001, malformed)).findFault(epoch))
+        .contains("invalid client key");
+    assertThat(
+            signProposal(List.of(), List.of(), new ObserverChange(5000, malformed))
+                .findFault(epoch, timeMs))
+        .contains("invalid client key");
+    assertThat(signProposal(changes, List.of()).findFault(epoch, timeMs))
+        .contains("the same client key");
+
+    epoch = createFirstEpoch(4);
+    assertThat(signRecord(1, new ObserverChange(2001, malformed)).findFault(epoch)).isNull();
+    assertThat(signProposal(changes, List.of()).findFault(epoch, timeMs)).isNull();
   }
 
   @Test
@@ -254,8 +289,8 @@ class MemberRecordTest {
     return new Member(
         "node-" + keyIndex,
         "east",
-        new Address("127.0.0.1", 1000),
-        new Address("127.0.0.1", 1001),
+        new Address("127.0.0.1", 1000 + keyIndex),
+        new Address("127.0.0.1", 2000 + keyIndex),
         CRYPTO.bls().createSigner(createKey(keyIndex)).getPublicKey(),
         CRYPTO.bls().provePossession(createKey(keyIndex)),
         ed25519Key,
