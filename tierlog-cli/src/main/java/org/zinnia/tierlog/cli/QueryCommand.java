@@ -54,11 +54,18 @@ final class QueryCommand implements Callable<Integer> {
         "--prefix and --long-values need --table");
     try (ClientContext context = clientOptions.createContext()) {
       TierlogClient client = clientOptions.newClient(context).setStreams(0, 0).connect().join();
+      long term = context.getVerifier().getLatestTerm();
       Schema schema = client.getSchema().join();
       if (tableName == null) {
         output.printResult(schema, () -> formatSchema(schema));
       } else {
-        printRows(client, Query.selectPrefix(findTable(schema), prefix));
+        printRows(
+            client,
+            Query.selectPrefix(findTable(schema), prefix),
+            () ->
+                Checks.checkState(
+                    context.getVerifier().getLatestTerm() == term,
+                    "a recovery plan has resumed the log, so earlier rows may be of a discarded state; repeat the query"));
       }
     }
     return ExitCodes.SUCCESS;
@@ -76,10 +83,11 @@ final class QueryCommand implements Callable<Integer> {
   }
 
   /** A large range takes several answers, so each row has the log size of its own. */
-  private void printRows(TierlogClient client, Query query) {
+  private void printRows(TierlogClient client, Query query, Runnable termCheck) {
     RecordWriter writer = new RecordWriter(output, "rows", "key", "value", "log_size");
     for (Query next = query; next != null && writer.flushRecords(); ) {
       Proven<QueryResult> answer = client.queryState(next).join();
+      termCheck.run();
       for (Row row : answer.value().rows()) {
         writer.writeRecord(
             Bytes.wrap(row.getKey()).toHex(),

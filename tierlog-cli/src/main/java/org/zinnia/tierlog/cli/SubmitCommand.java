@@ -159,6 +159,7 @@ final class SubmitCommand implements Callable<Integer> {
                 resolveLockFile(),
                 receiptDirectory,
                 context.getGenesis().computeClusterId(),
+                clientOptions.member,
                 instructions,
                 fromOptions)) {
       ClientBuilder builder = clientOptions.newClient(context).setStreams(lock.getStream(), 1);
@@ -166,6 +167,9 @@ final class SubmitCommand implements Callable<Integer> {
       Files.createDirectories(receiptDirectory);
       Checks.checkArgument(
           Files.isWritable(receiptDirectory), "--receipts %s is not writable", receiptDirectory);
+      if (firstToken == null && tokenFile == null) {
+        unfinishedRuns.excludeEqualRuns();
+      }
       TierlogClient client = builder.setMaxBufferedBytes(2 * MAX_TOTAL_BYTES).connect().get();
       // A retry must find its instruction, even if the replicas asked so far lag behind it.
       if (fromOptions != null && firstToken == null) {
@@ -276,7 +280,8 @@ final class SubmitCommand implements Callable<Integer> {
   private List<Submission> submitAll(
       TierlogClient client, List<Bytes> instructions, UnfinishedRuns unfinishedRuns)
       throws IOException {
-    List<PreparedSubmission> prepared = instructions.stream().map(client::prepare).toList();
+    List<PreparedSubmission> prepared =
+        instructions.stream().map(Bytes::markForLedger).map(client::prepare).toList();
     RetryToken firstToken = prepared.getFirst().getRetryToken();
     if (tokenFile != null) {
       TokenFile.storeToken(tokenFile, firstToken);

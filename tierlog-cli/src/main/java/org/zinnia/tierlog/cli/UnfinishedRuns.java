@@ -4,11 +4,11 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.RetryToken;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.SmallFiles;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
@@ -35,9 +36,13 @@ final class UnfinishedRuns implements Closeable {
   /** A rotation deletes the one beside the key, and a rerun may have other receipts. */
   private final List<Path> directories;
 
-  /** A running writer has locked the byte of its id in each directory's lock file. */
+  /**
+   * A plain run locks the byte {@link #lockPosition} of each directory's lock file until it ends.
+   */
   private final List<FileChannel> lockFiles = new ArrayList<>();
 
+  private final long lockPosition;
+  private final int member;
   private final String namePrefix;
   private final String expiryOption;
 
@@ -46,6 +51,7 @@ final class UnfinishedRuns implements Closeable {
       Path lockFile,
       Path receiptDirectory,
       Hash clusterId,
+      int member,
       List<Bytes> instructions,
       @Nullable Encodable fromOptions) {
     this.directories =
@@ -60,7 +66,10 @@ final class UnfinishedRuns implements Closeable {
         expiring == null ? instructions : List.of(expiring.withoutExpiry.toBytes());
     Encoder encoder = new Encoder().write(clusterId);
     identity.forEach(instruction -> encoder.write(Hash.compute(instruction)));
-    this.namePrefix = Hash.compute(encoder.toBytes()).toHex() + "-";
+    Hash digest = Hash.compute(encoder.toBytes());
+    this.namePrefix = digest.toHex() + "-";
+    this.member = member;
+    this.lockPosition = (digest.word0() >>> 2) + member;
   }
 
   private record Expiring(long expiresAtMs, Encodable withoutExpiry) {}
@@ -85,10 +94,10 @@ final class UnfinishedRuns implements Closeable {
   }
 
   /**
-   * Refuses a new run while one that has ended lacks a result. Only the caller knows whether it
-   * means the same payment or another.
+   * Refuses a new run while an equal one of the member is running, or has ended without a result.
+   * Only the caller knows whether it means the same payment or another.
    */
-  private void checkNoneEnded() throws IOException {
+  void excludeEqualRuns() throws IOException {
     for (Path directory : directories) {
       lockFiles.add(
           FileChannel.open(
@@ -96,32 +105,38 @@ final class UnfinishedRuns implements Closeable {
               StandardOpenOption.CREATE,
               StandardOpenOption.READ,
               StandardOpenOption.WRITE));
-      checkDirectory(directory, lockFiles.getLast());
+      Checks.checkState(
+          tryLock(lockFiles.getLast()),
+          "nothing was submitted: an earlier run with the same instructions is still running, and may pay. Wait for its result, or submit them a second time with a new --token-file");
+      checkDirectory(directory);
     }
   }
 
-  private void checkDirectory(Path directory, FileChannel lockFile) throws IOException {
+  private void checkDirectory(Path directory) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, namePrefix + "*")) {
       for (Path file : files) {
-        long writerId =
-            Long.parseUnsignedLong(
-                file.getFileName().toString().substring(namePrefix.length()), 16);
-        // A run deletes its file before it releases its lock.
-        if (!isWriterRunning(lockFile, writerId) && Files.exists(file)) {
+        String options = readOptions(file);
+        if (options.startsWith("--retry " + member + ":")) {
           throw new IllegalStateException(
               "nothing was submitted: an earlier run with the same instructions ended without a result, and may have paid. Finish it with %s, in place of any other expiry, or submit them a second time with a new --token-file. Its record is %s"
-                  .formatted(Files.readAllLines(file).getFirst(), file));
+                  .formatted(options, file));
         }
       }
     }
   }
 
+  /** Returns "" if a retry, or the run of another member, has deleted {@code file} meanwhile. */
+  private static String readOptions(Path file) throws IOException {
+    try {
+      return Files.readAllLines(file).getFirst();
+    } catch (NoSuchFileException _) {
+      return "";
+    }
+  }
+
   /** Records a run durably, before it sends anything. */
   void addRun(RetryToken token) throws IOException {
-    checkNoneEnded();
-    for (FileChannel lockFile : lockFiles) {
-      lockFile.lock(getLockPosition(token.writerId()), 1, false);
-    }
+
     // The first line has the options that finish the run, and each other one a directory.
     String record =
         directories.stream()
@@ -168,15 +183,11 @@ final class UnfinishedRuns implements Closeable {
     }
   }
 
-  private static boolean isWriterRunning(FileChannel lockFile, long writerId) throws IOException {
-    try (FileLock lock = lockFile.tryLock(getLockPosition(writerId), 1, true)) {
-      return lock == null;
+  private boolean tryLock(FileChannel lockFile) throws IOException {
+    try {
+      return lockFile.tryLock(lockPosition, 1, false) != null;
     } catch (OverlappingFileLockException _) {
-      return true;
+      return false;
     }
-  }
-
-  private static long getLockPosition(long writerId) {
-    return writerId >>> 2;
   }
 }

@@ -64,11 +64,13 @@ class ClientCommandsTest extends ClientCommandsTestBase {
   @ValueSource(strings = {TRANSFER, "@a"})
   void equalInstructionsFromTwoHostsUnderOneIdentifierAreNotBothReportedAsSaved(String instruction)
       throws Exception {
-    // A copy of the key has its own lock file, as on another host.
+    // A copy of the key has its own lock file, and the run its own receipts, as on another host.
     Files.copy(directory.resolve("client.key"), directory.resolve("copy.key"));
     cluster.setRefusingBundles(true);
     Future<Execution> first = startSubmit("client.key", "--stream 7 " + instruction);
-    Future<Execution> second = startSubmit("copy.key", "--stream 7 " + instruction);
+    Future<Execution> second =
+        startCommand(
+            formatSubmit("copy.key", "--stream 7 " + instruction).replace("@receipts", "@other"));
     cluster.setRefusingBundles(false);
 
     assertThat(List.of(first.get(), second.get()))
@@ -88,7 +90,7 @@ class ClientCommandsTest extends ClientCommandsTestBase {
       lockFile.lock(512, 510, false);
       cluster.setRefusingBundles(true);
       Future<Execution> first = startSubmit("client.key", "--json @a");
-      Future<Execution> second = startSubmit("client.key", "--json @a");
+      Future<Execution> second = startSubmit("client.key", "--json --token-file @second @a");
       assertExit(submit("--timeout-s 5 @a"), 1, "has locked each of 512 streams");
       assertExit(submit("--timeout-s 5 --stream 1023 @a"), 1, "has locked stream 1023");
       cluster.setRefusingBundles(false);

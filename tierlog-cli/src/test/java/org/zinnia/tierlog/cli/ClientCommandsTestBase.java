@@ -69,9 +69,12 @@ abstract class ClientCommandsTestBase {
 
   /** Starts a run on its own thread, and returns once it has assigned its identifiers. */
   Future<Execution> startSubmit(String keyFile, String arguments) throws InterruptedException {
+    return startCommand(formatSubmit(keyFile, arguments));
+  }
+
+  Future<Execution> startCommand(String command) throws InterruptedException {
     StringWriter err = new StringWriter();
-    FutureTask<Execution> run =
-        new FutureTask<>(() -> execute(formatSubmit(keyFile, arguments), err));
+    FutureTask<Execution> run = new FutureTask<>(() -> execute(command, err));
     Thread.ofPlatform().daemon().start(run);
     while (!run.isDone() && !err.toString().contains("Submitted.")) {
       Thread.sleep(10);

@@ -251,7 +251,7 @@ class GatewayInstructionTest {
       try (ClientContext context =
           new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
         TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
-        long index = client.submit(instruction).receipt().join().getIndex();
+        long index = client.submit(instruction.markForLedger()).receipt().join().getIndex();
         assertThat(readPayment(payee, 1, index).get("message_check").asString())
             .isEqualTo("agrees");
       }

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
 
 /** Bug 33: a plain submit is run again after a run that gave no result. */
 class RepeatedSubmitTest extends ClientCommandsTestBase {
@@ -26,6 +29,37 @@ class RepeatedSubmitTest extends ClientCommandsTestBase {
     assertExit(submit(TRANSFER + retry), 0, "saved at index 2");
     assertExit(submit(TRANSFER), 0, "saved at index 3");
     assertExit(submit(TRANSFER), 0, "saved at index 4");
+  }
+
+  /** Bug 1131. */
+  @Test
+  void anEqualPaymentIsRefusedWhileTheFirstRunIsRunning() throws Exception {
+    cluster.setRefusingBundles(true);
+    Future<Execution> first = startSubmit("client.key", TRANSFER);
+    Future<Execution> rerun = startSubmit("client.key", TRANSFER);
+    Future<Execution> named = startSubmit("client.key", TRANSFER + " --token-file @another");
+    cluster.setRefusingBundles(false);
+
+    assertExit(first.get(), 0, "saved");
+    assertExit(named.get(), 0, "saved");
+    assertExit(rerun.get(), 1, "is still running");
+    assertThat(read("--json").parseJson().get("entries")).hasSize(2);
+  }
+
+  /** Bug 1132. */
+  @Test
+  void anUnfinishedRunDoesNotStopAnotherMember() throws Exception {
+    Writer closed = Writer.nullWriter();
+    closed.close();
+    execute(formatSubmit("client.key", "@a"), closed, new StringWriter());
+    KeyFile.write(
+        directory.resolve("other.key"), KeyFile.Kind.CLIENT, FakeCluster.getClientSecret(1));
+
+    assertExit(
+        execute(formatSubmit("other.key", "@a").replace("--member 0", "--member 1")),
+        0,
+        "saved at index 1");
+    assertExit(submit("@a"), 1, "nothing was submitted");
   }
 
   @Test

@@ -46,6 +46,7 @@ final class Batcher {
     /** In order of sequence. The first one awaits its caller's decision. */
     final Deque<HeldInstruction> heldInstructions = new ArrayDeque<>();
 
+    final StreamEnd end = new StreamEnd();
     long nextSequence;
     int unresolvedBundleCount;
 
@@ -150,9 +151,11 @@ final class Batcher {
    */
   synchronized void raiseNextSequences(List<Long> sequences) {
     Iterator<Long> remaining = sequences.iterator();
-    streams
-        .values()
-        .forEach(stream -> stream.nextSequence = Math.max(stream.nextSequence, remaining.next()));
+    for (StreamState stream : streams.values()) {
+      long sequence = remaining.next();
+      stream.nextSequence = Math.max(stream.nextSequence, sequence);
+      stream.end.recordEnd(sequence, cluster.getFloor(), cluster.getEpochs());
+    }
   }
 
   synchronized Optional<Submission> trySubmit(Bytes instruction) {
@@ -263,6 +266,7 @@ final class Batcher {
   private CompletableFuture<Receipt> appendRetry(
       StreamState stream, RetryToken token, Bytes instruction) {
     stream.nextSequence = Math.max(stream.nextSequence, token.id().sequence() + 1);
+    stream.end.onRetry(token.id().sequence(), cluster.getEpochs());
     long term = cluster.getLatestTerm();
     Draft draft = stream.openRetryDraft;
     if (draft == null || !draft.canAppend(token, term, instruction, getBundleLimitBytes())) {
@@ -324,6 +328,16 @@ final class Batcher {
               streams.values(),
               Comparator.<StreamState>comparingInt(stream -> stream.unresolvedBundleCount)
                   .thenComparingInt(stream -> stream.heldInstructions.size()));
+    }
+    if (selectedStream.end.mayBeDropped(cluster.getEpochs())) {
+      throw new TierlogException(
+          "the recovery plan of term %d may have dropped instruction %s and earlier ones, before which no later one is ordered. Repeat them with their retry tokens, or connect again"
+              .formatted(
+                  cluster.getLatestTerm(),
+                  new InstructionId(
+                      cluster.getCredentials().member(),
+                      selectedStream.number,
+                      selectedStream.end.getEndSequence() - 1)));
     }
     assignedBytes += Draft.getCharge(instruction);
     return selectedStream;
@@ -450,6 +464,14 @@ final class Batcher {
           }
 
           @Override
+          public void onOrdered(Receipt last) {
+            synchronized (Batcher.this) {
+              stream.end.recordEnd(
+                  last.getId().sequence() + 1, last.getIndex() + 1, cluster.getEpochs());
+            }
+          }
+
+          @Override
           public void onResolved(boolean hasConflict) {
             releaseBundle(stream, chargedBytes);
             if (hasConflict) {
@@ -459,7 +481,11 @@ final class Batcher {
 
           @Override
           public boolean canSignInLaterTerm() {
-            return !hasRecordedToken && stream.lastConflictSequence < firstSequence;
+            synchronized (Batcher.this) {
+              return !hasRecordedToken
+                  && stream.lastConflictSequence < firstSequence
+                  && !stream.end.mayBeDropped(cluster.getEpochs());
+            }
           }
 
           @Override

@@ -184,6 +184,13 @@ final class ClusterAccess {
     return getEpochs().getLatestEpoch().getStartCheckpoint().height();
   }
 
+  /** Returns whether the latest known configuration lacks the client's key. */
+  boolean isKeyRetired() {
+    return getConfiguration()
+            .findClientKeyIndex(credentials.member(), credentials.key().getPublicKey())
+        < 0;
+  }
+
   void recordFailure(int replica, ReplicaFailure failure) {
     lastFailure = "replica " + replica + ": " + failure.cause();
     switch (failure.kind()) {

@@ -39,7 +39,7 @@ final class CursorCheck {
   }
 
   /** A term that the log has not passed through was discarded whole, from an unknown index on. */
-  private static long findKeptLogSize(EpochChain epochs, long term) {
+  static long findKeptLogSize(EpochChain epochs, long term) {
     long endedTerm = 0;
     for (OrderCertificate boundary : epochs.getBoundaries(epochs.getLatestEpoch().getNumber())) {
       long nextTerm = getNextTerm(boundary.checkpoint());

@@ -29,6 +29,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     /** Runs before the future of the instruction at {@code sequence} fails. */
     default void onConflict(long sequence) {}
 
+    /** Runs when the log is proven to hold the bundle's last identifier. */
+    default void onOrdered(Receipt last) {}
+
     /** Runs once, when all instructions have a result. */
     default void onResolved(boolean hasConflict) {}
 
@@ -124,10 +127,12 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   }
 
   /**
-   * Returns whether the client has proof of a term or a protocol version that rejects the bundle.
+   * Returns whether the client has proof of a term, a protocol version or a change of keys that
+   * rejects the bundle.
    */
   boolean isRevoked() {
-    return header.isRevokedIn(cluster.getLatestTerm())
+    return bundle.getKeyIndex() != cluster.getCredentials().keyIndex()
+        || header.isRevokedIn(cluster.getLatestTerm())
         || header.term() != getHeaderTerm(cluster, term)
         || header.applicationId()
             != BundleHeader.selectApplicationId(applicationId, cluster.getConfiguration());
@@ -155,10 +160,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
             .withApplication(applicationId, cluster.getConfiguration());
     // A conflict is final within its term, so only a change of term can revive its loser.
     if (nextHeader.isRevokedIn(latestTerm) || (latestTerm != term && !owner.canSignInLaterTerm())) {
-      unresolved.clear();
-      markDequeued();
-      owner.onResolved(hasConflict);
-      fail(new RevokedException(latestTerm));
+      failUnresolved(new RevokedException(latestTerm));
       return;
     }
     List<Bytes> instructions =
@@ -167,6 +169,16 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     bundle = cluster.getCredentials().signBundle(header, instructions);
     term = latestTerm;
     isSignedAgain = true;
+  }
+
+  /** Ends the instructions that have no result. They may have been ordered. */
+  void failUnresolved(TierlogException error) {
+    if (!unresolved.isEmpty()) {
+      unresolved.clear();
+      markDequeued();
+      owner.onResolved(hasConflict);
+      fail(error);
+    }
   }
 
   private static long getHeaderTerm(ClusterAccess cluster, long term) {
@@ -290,6 +302,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     int position = getPosition(receipt);
     if (!unresolved.get(position)) {
       return;
+    }
+    if (position == receipts.size() - 1) {
+      owner.onOrdered(receipt);
     }
     markResolved(position, isConflict);
     if (isConflict) {

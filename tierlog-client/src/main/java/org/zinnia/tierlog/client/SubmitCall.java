@@ -23,10 +23,16 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
   private final SubmitFailover<PendingBundle> failover;
   private final LookUpResolver resolver;
   private final int replica;
+  private final Runnable failIfKeyRetired;
   private final ClientCall<SubmitRequest, SubmitResponse> grpcCall;
   private boolean isSending = true;
 
-  SubmitCall(ClusterAccess cluster, SubmitFailover<PendingBundle> failover, int replica) {
+  SubmitCall(
+      ClusterAccess cluster,
+      SubmitFailover<PendingBundle> failover,
+      int replica,
+      Runnable failIfKeyRetired) {
+    this.failIfKeyRetired = failIfKeyRetired;
     this.cluster = cluster;
     this.failover = failover;
     this.resolver =
@@ -141,7 +147,11 @@ final class SubmitCall extends ClientCall.Listener<SubmitResponse> implements Su
       case SUPERSEDED -> resolver.addBundle(requestId);
       case REFUSED -> failover.onRefused(this, requestId, result.getRefused().getRetryAfterMs());
       case INVALID, RESULT_NOT_SET -> {
-        // The client has checked its key against the genesis and has encoded the bundle itself.
+        failIfKeyRetired.run();
+        if (failover.findBundle(requestId) == null) {
+          return;
+        }
+        // The client's key is current, and it has encoded the bundle itself.
         InvalidProofException.checkProof(
             bundle.isRevoked() || bundle.isSignedAgain(),
             "the replica rejected a valid bundle: %s",

@@ -72,7 +72,7 @@ final class Submitter implements SubmitTransport {
   @Override
   public Call openCall(int replica) {
     calls.removeIf(call -> !call.isSending());
-    calls.add(new SubmitCall(cluster, failover, replica));
+    calls.add(new SubmitCall(cluster, failover, replica, this::failIfKeyRetired));
     return calls.getLast();
   }
 
@@ -102,6 +102,8 @@ final class Submitter implements SubmitTransport {
 
   @Override
   public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
+    // A replica that refuses the key ends the call, and a probe then fetches its boundaries.
+    scheduleTask(0, this::failIfKeyRetired);
     cluster.probeReplica(
         replica, status -> runUnlessClosed(() -> onHealthy.accept(getHealth(status))));
   }
@@ -111,6 +113,23 @@ final class Submitter implements SubmitTransport {
     cluster.recordFailure(
         replica,
         new ReplicaFailure(ReplicaFailure.Kind.STALLED, "its Submit call is silent or late"));
+  }
+
+  private void failIfKeyRetired() {
+    if (!cluster.isKeyRetired()) {
+      return;
+    }
+    TierlogException error =
+        new TierlogException(
+            "the key is no longer a client key of member %d. The instruction may have been ordered before that, so repeat it with its retry token and a current key"
+                .formatted(cluster.getCredentials().member()));
+    for (long requestId : failover.listRequestIds()) {
+      PendingBundle bundle = failover.findBundle(requestId);
+      if (bundle != null) {
+        bundle.failUnresolved(error);
+        failover.onResolved(requestId);
+      }
+    }
   }
 
   private void runUnlessClosed(Runnable task) {

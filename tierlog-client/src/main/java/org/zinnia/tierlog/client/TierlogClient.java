@@ -40,6 +40,7 @@ import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
@@ -120,6 +121,9 @@ public final class TierlogClient implements AutoCloseable {
    * #prepare}.
    *
    * @throws BufferFullException if too many instructions have no receipt yet
+   * @throws IllegalArgumentException if it could move money and is not {@link Bytes#markForLedger
+   *     marked}
+   * @throws TierlogException if a recovery plan has dropped earlier instructions of its stream
    */
   public Submission submit(Bytes instruction) {
     return trySubmit(instruction).orElseThrow(BufferFullException::new);
@@ -127,6 +131,7 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Like {@link #submit}, but returns empty if the buffer is full. */
   public Optional<Submission> trySubmit(Bytes instruction) {
+    checkIntendedForLedger(instruction);
     return batcher.trySubmit(instruction);
   }
 
@@ -138,7 +143,18 @@ public final class TierlogClient implements AutoCloseable {
    * @throws BufferFullException if too many instructions have no receipt yet
    */
   public PreparedSubmission prepare(Bytes instruction) {
+    checkIntendedForLedger(instruction);
     return batcher.prepare(instruction);
+  }
+
+  /** The ledger reads every instruction, so a program's own data could move money. */
+  private void checkIntendedForLedger(Bytes instruction) {
+    if (!instruction.isMarkedForLedger()
+        && Transfer.isPaymentBy(cluster.getCredentials().member(), instruction)
+        && cluster.getConfiguration().application().jarSha256() == null) {
+      throw new IllegalArgumentException(
+          "the instruction decodes as one of the ledger, and would move money. Pass instruction.markForLedger() if it is one, or else put a zero byte before it");
+    }
   }
 
   /**
@@ -200,6 +216,9 @@ public final class TierlogClient implements AutoCloseable {
     Checks.checkRange("term", term, 0, cluster.getLatestTerm());
     int member = cluster.getCredentials().member();
     Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
+    if (!StreamId.isGatewayStream(firstToken.id().stream())) {
+      instructions.forEach(this::checkIntendedForLedger);
+    }
     RetryToken token =
         StreamId.isGatewayStream(firstToken.id().stream())
             ? new RetryToken(
@@ -460,17 +479,24 @@ public final class TierlogClient implements AutoCloseable {
    * declared.
    */
   public CompletableFuture<Schema> getSchema() {
+    long term = getLatestTerm();
     return queryState(Query.selectAll(SchemaTable.TABLE))
-        .thenCompose(first -> readRemainingRows(first.value(), new ArrayList<>()))
+        .thenCompose(first -> readRemainingRows(first.value(), new ArrayList<>(), term))
         .thenApply(SchemaTable::decodeRows);
   }
 
-  private CompletableFuture<List<Row>> readRemainingRows(QueryResult result, List<Row> rows) {
+  private CompletableFuture<List<Row>> readRemainingRows(
+      QueryResult result, List<Row> rows, long term) {
     rows.addAll(result.rows());
     Query remainder = result.remainder();
     return remainder == null
         ? CompletableFuture.completedFuture(rows)
-        : queryState(remainder).thenCompose(next -> readRemainingRows(next.value(), rows));
+        : queryState(remainder)
+            .thenCompose(
+                next -> {
+                  checkTerm(term);
+                  return readRemainingRows(next.value(), rows, term);
+                });
   }
 
   /**

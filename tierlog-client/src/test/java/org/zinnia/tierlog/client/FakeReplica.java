@@ -56,6 +56,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
+import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -169,7 +170,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           result.setRefused(SubmitResult.Refused.newBuilder().setRetryAfterMs(retryAfterMs));
           responses.onNext(SubmitResponse.newBuilder().addResults(result.build()).build());
         } else if (behavior == Behavior.FALSE_INVALID
-            || bundle.computeHeader().findTermFault(log.getLatest().epoch) != null) {
+            || BundleSummary.compute(bundle).findFault(log.getLatest().epoch) != null) {
           responses.onNext(
               SubmitResponse.newBuilder().addResults(result.setInvalid("revoked")).build());
         } else if (behavior == Behavior.FALSE_SUPERSEDED) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +168,38 @@ class RevokedBundleTest extends ClientTestBase {
     cluster.resumeLog(backup, TERM, 0);
 
     assertThat(saveText(client, "a").getIndex()).isZero();
+  }
+
+  /** Bug 1136. */
+  @Test
+  void aSubmissionNamesThePlanThatHasShortenedItsStreamUntilTheGapIsRepeated() throws Exception {
+    TierlogClient client = connectFifoClient();
+    FakeLog backup = cluster.copyLog();
+    Receipt dropped = saveText(client, "dropped");
+    cluster.resumeLog(backup, TERM, 0);
+    Bytes next = Bytes.encodeUtf8("next");
+
+    Submission pending = client.submit(next);
+
+    assertThatThrownBy(() -> pending.receipt().get(20, TimeUnit.SECONDS))
+        .hasCauseInstanceOf(RevokedException.class);
+    assertThatThrownBy(() -> client.submit(next)).hasMessageContaining("0:0:0");
+    var repeated = client.retry(dropped.getRetryToken(), dropped.getInstruction());
+    var _ = client.retry(pending.retryToken(), next);
+    assertThat(saveText(client, "last").getIndex()).isEqualTo(2);
+    assertThat(repeated.get().getIndex()).isZero();
+  }
+
+  /** Bug 1137. */
+  @Test
+  void aSubmissionFailsOnceItsKeyIsRetired() throws Exception {
+    TierlogClient client = connectFifoClient();
+    saveText(client, "a");
+    cluster.replaceClientKey(0, FakeCluster.createHash("next key").toBytes());
+
+    assertThatThrownBy(
+            () -> client.submit(Bytes.encodeUtf8("b")).receipt().get(20, TimeUnit.SECONDS))
+        .hasMessageContaining("no longer a client key");
   }
 
   @Test

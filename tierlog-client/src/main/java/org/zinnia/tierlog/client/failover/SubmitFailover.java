@@ -140,6 +140,10 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     return waiting == null ? null : waiting.bundle();
   }
 
+  public List<Long> listRequestIds() {
+    return List.copyOf(bundles.keySet());
+  }
+
   public List<B> listBundles() {
     return bundles.values().stream().map(WaitingBundle::bundle).toList();
   }

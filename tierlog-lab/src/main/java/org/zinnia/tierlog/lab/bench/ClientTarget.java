@@ -15,7 +15,7 @@ record ClientTarget(Map<Integer, TierlogClient> clientsByMember) implements Load
   @Override
   public @Nullable Accepted submitInstruction(int member, Bytes payload) {
     return getClient(member)
-        .trySubmit(payload)
+        .trySubmit(payload.markForLedger())
         .map(
             submission ->
                 new Accepted(

@@ -192,7 +192,7 @@ public final class OperationBench {
 
   private CompletableFuture<Receipt> submitInstruction(int payloadBytes) {
     Bytes payload = payloads.createPayload(new TraceRow(0, 0, payloadBytes, nextKey++));
-    return writer.submit(payload).receipt();
+    return writer.submit(payload.markForLedger()).receipt();
   }
 
   /** Closes the follower once it has passed {@code lastIndex}. */

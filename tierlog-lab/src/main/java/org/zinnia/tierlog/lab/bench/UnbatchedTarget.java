@@ -43,7 +43,7 @@ final class UnbatchedTarget implements LoadTarget {
         token,
         batching
             .getClient(member)
-            .submitBundle(token, List.of(payload))
+            .submitBundle(token, List.of(payload.markForLedger()))
             .getFirst()
             .thenApply(Receipt::getIndex));
   }

@@ -47,6 +47,11 @@ public sealed interface LedgerInstruction extends Encodable {
     return List.of();
   }
 
+  @Override
+  default Bytes toBytes() {
+    return Encodable.super.toBytes().markForLedger();
+  }
+
   /** Parses an instruction without its attachment, or returns null if it is not a valid one. */
   static @Nullable LedgerInstruction tryParse(Bytes instruction) {
     int prefixLength = PREFIX.getLength();

@@ -149,6 +149,9 @@ public record Transfer(
 
   @Override
   public Bytes toBytes() {
-    return new Encoder(getHeaderBytes() + attachment.getLength()).write(this).toBytes();
+    return new Encoder(getHeaderBytes() + attachment.getLength())
+        .write(this)
+        .toBytes()
+        .markForLedger();
   }
 }

@@ -22,8 +22,14 @@ public final class Bytes {
   private final byte[] array;
   private final int offset;
   private final int length;
+  private final boolean isMarkedForLedger;
 
   private Bytes(byte[] array, int offset, int length) {
+    this(array, offset, length, false);
+  }
+
+  private Bytes(byte[] array, int offset, int length, boolean isMarkedForLedger) {
+    this.isMarkedForLedger = isMarkedForLedger;
     this.array = array;
     this.offset = offset;
     this.length = length;
@@ -46,6 +52,19 @@ public final class Bytes {
 
   public static Bytes encodeUtf8(String text) {
     return wrap(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns equal bytes that the SDK accepts as an instruction of the ledger, which may move money.
+   * The {@code toBytes} methods of the ledger's instructions call it. Slices and copies have no
+   * mark.
+   */
+  public Bytes markForLedger() {
+    return new Bytes(array, offset, length, true);
+  }
+
+  public boolean isMarkedForLedger() {
+    return isMarkedForLedger;
   }
 
   public int getLength() {

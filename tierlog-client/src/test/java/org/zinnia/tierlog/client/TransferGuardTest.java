@@ -1,0 +1,33 @@
+package org.zinnia.tierlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
+
+/** Bug 1130: the ledger reads every instruction, so a program's own data could move money. */
+class TransferGuardTest extends ClientTestBase {
+  private static final Bytes TRANSFER =
+      new Transfer(new AccountId(0, 0), new AccountId(1, 0), 5, Bytes.EMPTY).toBytes();
+  private static final Bytes VOID = new LedgerInstruction.VoidReservation(1).toBytes();
+
+  @Test
+  void dataThatDecodesAsAnInstructionOfTheLedgerIsRefusedAndTakesNoIdentifier() throws Exception {
+    TierlogClient client = connectFifoClient();
+
+    for (Bytes data : List.of(Bytes.wrap(TRANSFER.toArray()), Bytes.wrap(VOID.toArray()))) {
+      assertThatThrownBy(() -> client.submit(data)).hasMessageContaining("would move money");
+      assertThatThrownBy(() -> client.prepare(data)).hasMessageContaining("would move money");
+      assertThatThrownBy(() -> client.submitBundle(FakeCluster.createToken("0:9:0"), List.of(data)))
+          .hasMessageContaining("would move money");
+    }
+
+    assertThat(client.submit(TRANSFER).receipt().get().getId().sequence()).isZero();
+    assertThat(client.prepare(VOID).send().get().getIndex()).isOne();
+  }
+}
