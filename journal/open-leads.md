@@ -9,14 +9,13 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Plans and clients | An SDK writer waits without a cause on a stream that a plan has shortened, and a gateway must be restarted. `query` and `getSchema` can take pages from both sides of a plan. `submit --token-file` refuses a gap that a dropped run has left |
 | Imports | Seen twice: an import that pruning overtakes exits with 1. A directory that was formatted with `--allow-absent-founders` may import nothing, and succeed. A symbolic link may evade the check of bug 1009 |
 | Archives | Restoring two diverged backups in turn may mix their index parts. `/readyz` misses the outage of an archive without segments |
-| Replaced keys | `Replica` dispatches early messages without the filter of bug 1053 at one call site |
 | Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. A gateway's `read` callers upload into the payments' quota |
 | SDK | It takes the correct rejection of a retired key's bundle for a lie. A failing HSM still holds a program's event loop. `UnfinishedRuns` omits the member from its names |
 | Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries. In the PostgreSQL example, the `close` line of an account in another currency has none |
 
 ## Gaps in the tests
 
-- No test covers `HorizonReads` or the release of the state for bug 1045, the two changes of `Replica` for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
+- No test covers `HorizonReads` or the release of the state for bug 1045, the restart of a replica without its next keys for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
 - Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.
 - No single fix has had its cost in speed measured, apart from those of bug 74, which no tester has tried. The table below covers all fixes together.

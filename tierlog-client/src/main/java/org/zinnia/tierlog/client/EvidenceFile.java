@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.client;
 
 import java.util.List;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -20,6 +21,9 @@ public record EvidenceFile(
   private static final int FIELD_COUNT = 4;
 
   public EvidenceFile {
+    Checks.checkArgument(
+        !(evidence instanceof LaneEvidence.LostQuorum),
+        "the evidence reports lost disks, expected a fork or an invalid batch");
     epochBoundaries = List.copyOf(epochBoundaries);
   }
 

@@ -224,6 +224,7 @@ public final class Engine {
       case ViewConflict conflict -> stepDown.onConflict(conflict);
       case Resignation resignation ->
           stepDown.onResignation(sender, resignation, pacemaker.getRound());
+      case EngineMessage.LostQuorumVote vote -> recovery.onLostQuorumVote(sender, vote);
       case NonceRequest request -> nonces.onRequest(sender, request);
       case RecoveryQuery query -> onRecoveryQuery(sender, query);
       case RollCall call -> onRollCall(sender, call);

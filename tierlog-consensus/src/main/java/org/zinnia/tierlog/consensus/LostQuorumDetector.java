@@ -38,6 +38,12 @@ final class LostQuorumDetector {
     return untrustedCount > spareCount && trustedCount > spareCount;
   }
 
+  /** Returns whether the untrusted disks, with this validator's, are a whole quorum. */
+  boolean isQuorumLost() {
+    return Collections.frequency(diskTrustByMember.values(), false) + 1
+        >= config.validators().getQuorum();
+  }
+
   void poll() {
     if (nextQuery.restartIfExpired(config.baseTimeoutMs() / 2)) {
       peers.multicast(

@@ -38,6 +38,7 @@ final class Recovery {
   private final Deadline stallDeadline;
   private final Deadline nextRequest;
   private final Deadline nextEscalation;
+  private final LostQuorumReporter lostQuorumReporter;
   private RecoveryStage stage;
   private Nonce nonce;
 
@@ -72,6 +73,7 @@ final class Recovery {
     this.stallDeadline = new Deadline(clock);
     this.nextRequest = new Deadline(clock);
     this.nextEscalation = new Deadline(clock);
+    this.lostQuorumReporter = new LostQuorumReporter(config, host, peers, safety, clock);
 
     startPeriod.restart(getTimeoutMs(config));
     stallDeadline.restart(getTimeoutMs(config));
@@ -136,6 +138,10 @@ final class Recovery {
       rollCall.onAnswer(sender);
       lostQuorum.onAnswer(sender, answer.isDiskTrusted());
     }
+  }
+
+  void onLostQuorumVote(int sender, EngineMessage.LostQuorumVote vote) {
+    lostQuorumReporter.onVote(sender, vote);
   }
 
   void onRollCall(int aggregator) {
@@ -260,6 +266,16 @@ final class Recovery {
         assumeCertificate(highest);
         // The others' timeout votes may have opened the next round to an earlier process.
         firstAssumedRound++;
+      }
+    }
+    // Until tier 2 has recovered, a recovery plan may yet end the epoch.
+    if (!stage.isDiskTrusted()
+        && host.canReportLostQuorum()
+        && isStalled()
+        && !isAwaitingTopLayer()) {
+      lostQuorum.poll();
+      if (lostQuorum.isQuorumLost()) {
+        lostQuorumReporter.pollVote();
       }
     }
   }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** What the {@link Recovery} of one engine shares with the rest of its process. */
@@ -37,6 +38,14 @@ public interface RecoveryHost {
    * as old for the lane, and for tier 2 too if the signature is of that tier.
    */
   void onUnknownSignature();
+
+  /** Returns whether this is a lane whose epoch {@link #onQuorumLost} can end. */
+  default boolean canReportLostQuorum() {
+    return false;
+  }
+
+  /** Reports verified evidence that the lane cannot resume. */
+  default void onQuorumLost(LaneEvidence.LostQuorum evidence) {}
 
   /** Reports the first stage and each later one. A committed nonce clears the tier's marker. */
   void onStageChange(RecoveryStage stage);

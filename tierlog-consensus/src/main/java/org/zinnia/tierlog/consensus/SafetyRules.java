@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
@@ -178,6 +179,11 @@ final class SafetyRules {
   /** Answers a roll call, which promises nothing either. */
   Bytes signRollCall(RollCallStatement statement) {
     return sign(statement);
+  }
+
+  /** States that this validator's votes are lost, which binds it to nothing. */
+  Bytes signLostQuorum() {
+    return sign(new LaneEvidence.LostQuorum.Claim(state.getEngine()));
   }
 
   private Bytes sign(Statement statement) {

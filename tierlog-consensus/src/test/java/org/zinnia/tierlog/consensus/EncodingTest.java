@@ -54,6 +54,7 @@ class EncodingTest {
             new ViewAnswer(proposal.viewCertificate().statement(), vote.signature()),
             new ViewConflict(vote.getEngine(), view),
             new EngineMessage.Keepalive(vote.getEngine(), view, true),
+            new EngineMessage.LostQuorumVote(vote.getEngine(), vote.signature()),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),
             new EngineMessage.RollCall(Hash.ZERO, progress),

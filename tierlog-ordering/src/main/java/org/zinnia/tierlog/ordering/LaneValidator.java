@@ -23,8 +23,10 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.BatchBody;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -111,6 +113,16 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       publisher.onAccepted(header.proposal().getRef());
     }
     return isAccepted;
+  }
+
+  @Override
+  public boolean canReportLostQuorum() {
+    return epoch.getConfiguration().version() >= ProtocolVersion.LOST_QUORUMS;
+  }
+
+  @Override
+  public void onQuorumLost(LaneEvidence.LostQuorum evidence) {
+    lane.onQuorumLost(evidence);
   }
 
   @Override

@@ -101,6 +101,7 @@ public final class Replica {
   private final ReplySigner replySigner;
   private final ReplyCollector replyCollector;
   private final NonceRequester nonceRequester;
+  private final FreshnessResponder freshnessResponder;
   private final TermGuard terms;
   private final DeferredExit deferredExit;
   private final PlanBaseDownload planBase;
@@ -179,6 +180,7 @@ public final class Replica {
     this.sync =
         new HistorySync(tierServices, epochs, store, peerNetwork, listener, states, syncOptions);
     this.replyCollector = new ReplyCollector(clock, outbox, listener);
+    this.freshnessResponder = new FreshnessResponder(outbox);
     this.nonceRequester = new NonceRequester(clock, outbox);
 
     epochs.addVerifiedBoundaries(store.getBoundaries());
@@ -521,9 +523,7 @@ public final class Replica {
       }
       replyCollector.poll();
       nonceRequester.poll(runtime.getEpoch(), runtime.getTopLayer());
-      if (getEpoch().getConfiguration().isLearner(outbox.getSelf()) && isReadyForPromotion()) {
-        promotionRequester.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
-      }
+      pollPromotion();
       sync.poll(runtime, terms.getLease().isValid());
     } while (clock.isPollDue() && ++passCount < MAX_PASSES_PER_POLL);
     syncQueue.flush();
@@ -649,6 +649,16 @@ public final class Replica {
     return sync.getFollower().isNearTip() && !runtime.getTopLayer().isCatchingUp();
   }
 
+  private void pollPromotion() {
+    boolean isLearner = getEpoch().getConfiguration().isLearner(outbox.getSelf());
+    if ((isLearner || NodeIds.isStandby(outbox.getSelf())) && isReadyForPromotion()) {
+      diskTrust.onReadyForPromotion();
+      if (isLearner) {
+        promotionRequester.poll(getEpoch(), runtime.getTopLayer().getCheckpoint());
+      }
+    }
+  }
+
   private boolean isReadyForPromotion() {
     return isNearTip()
         && getLifecycle() == ReplicaLifecycle.LEARNER
@@ -663,6 +673,17 @@ public final class Replica {
     if (epochs.getLatestEpoch().getNumber() > number) {
       runtime.getTopLayer().onBoundary(epochs.getBoundaries(number + 1).getLast());
       sync.getSnapshotFetcher().onLaterEpoch();
+      checkForPromotedDisk();
+    }
+  }
+
+  /**
+   * Examines the known boundary of the current epoch. A promoted disk is a witness from then on.
+   */
+  private void checkForPromotedDisk() {
+    if (!getEpoch().getConfiguration().isVoter(outbox.getSelf())) {
+      diskTrust.onBoundaryWithoutVote(
+          epochs.getEpoch(getEpoch().getNumber() + 1).getStartCheckpoint());
     }
   }
 
@@ -725,8 +746,9 @@ public final class Replica {
     store.appendSnapshot(snapshot);
     installedSnapshotCount++;
     syncQueue.runAfterSync(() -> {});
+    Configuration previous = getEpoch().getConfiguration();
     resumeFromStore();
-    earlyMessages.takeAll().forEach(this::dispatch);
+    dispatchEarlyMessages(previous);
     sync.getBackfill().onSnapshotInstalled();
     listener.requestExecution();
   }
@@ -758,6 +780,7 @@ public final class Replica {
       replyCollector.onCommitted(runtime.getEpoch(), block);
       replySigner.onCommitted(block, isCurrent);
       nonceRequester.onCommitted(block);
+      freshnessResponder.onCommitted(block);
       if (block.getCheckpoint().isBoundary()) {
         startNextEpoch(Objects.requireNonNull(block.getOrderCertificate()));
       }
@@ -773,6 +796,7 @@ public final class Replica {
     TopLayer previous = runtime.getTopLayer();
     Configuration ended = getEpoch().getConfiguration();
     terms.addStoredBoundaries(List.of(boundary));
+    checkForPromotedDisk();
     Epoch epoch = epochs.getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
@@ -790,12 +814,20 @@ public final class Replica {
     runtime = nextRuntime;
     entry.startEpoch(epoch, runtime.getLanes(), runtime.getLoadMeter());
     applyRecoveryPlan();
-    // Those of a replaced replica have arrived under the certificate that the boundary revokes.
+    dispatchEarlyMessages(ended);
+  }
+
+  /**
+   * Drops those of replaced replicas, which have arrived under the certificates of {@code
+   * previous}.
+   */
+  private void dispatchEarlyMessages(Configuration previous) {
+    Configuration current = getEpoch().getConfiguration();
     earlyMessages.takeAll().stream()
         .filter(
             early ->
-                !ended.hasNode(early.sender())
-                    || ended.hasSameReplica(early.sender(), epoch.getConfiguration()))
+                !previous.hasNode(early.sender())
+                    || previous.hasSameReplica(early.sender(), current))
         .forEach(this::dispatch);
   }
 
@@ -862,6 +894,8 @@ public final class Replica {
         terms.getExchange().onNotice(sender, notice);
         terms.getLease().onNotice(sender, notice);
       }
+      case PeerMessage.FreshnessQuery query -> freshnessResponder.onQuery(sender, query, runtime);
+      case PeerMessage.FreshnessAnswer answer -> terms.getLease().onFreshnessAnswer(sender, answer);
       case PeerMessage.PlanNotice notice -> terms.getLease().onPlanNotice(sender, notice);
       case PeerMessage.ReleaseNotice notice -> deferredExit.onNotice(sender, notice);
       case PeerMessage.ReleaseQuery query -> {

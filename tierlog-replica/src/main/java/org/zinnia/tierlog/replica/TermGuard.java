@@ -49,7 +49,13 @@ final class TermGuard {
     this.planSources = new PlanSources(services.outbox(), witness);
     this.exchange =
         new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter, witness);
-    this.lease = new TermLease(epochs, clock, services.outbox(), witness);
+    this.lease =
+        new TermLease(
+            epochs,
+            clock,
+            services.outbox(),
+            witness,
+            new FreshnessRequester(epochs, clock, services.outbox(), services.random()));
   }
 
   PlanSources getPlanSources() {

@@ -21,8 +21,8 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 /**
  * Decides whether a replica may copy blocks, or a snapshot, into its log. A replica that has just
  * started, or has not committed for a lease, may have missed a recovery plan, and the certificates
- * of the discarded log still verify. It therefore waits for the commit of its nonce, or for a
- * quorum of {@linkplain TermWitness witnesses} that know of no later term, which overlaps the
+ * of the discarded log still verify. It therefore waits for the commit of a nonce of its own, or
+ * for a quorum of {@linkplain TermWitness witnesses} that know of no later term, which overlaps the
  * quorum of every plan.
  *
  * <p>After the loss of too many disks there is no such quorum, and nothing is copied until the
@@ -40,6 +40,9 @@ final class TermLease {
   /** A leader that leaves the nonce out delays the queries by no more than this. */
   private static final int MAX_WAITING_INTERVALS = 2;
 
+  /** Correct witnesses have answered by then. */
+  private static final int INTERVALS_BEFORE_FRESHNESS_QUERY = 3 * MAX_WAITING_INTERVALS;
+
   private record Announcement(long term, long receivedAtMs) {}
 
   private final EpochChain epochs;
@@ -48,6 +51,7 @@ final class TermLease {
   private final Map<Integer, Announcement> announcementsByPeer = new HashMap<>();
   private final Map<Integer, Announcement> planNoticesByPeer = new HashMap<>();
   private final TermWitness witness;
+  private final FreshnessRequester freshness;
   private final Deadline nextQuery;
 
   /** In Unix time too, since the monotonic clock stops with a suspended host. */
@@ -65,7 +69,13 @@ final class TermLease {
   /** Whether the lease rests on a recovery plan whose term has not begun. */
   private boolean isUnderPlan;
 
-  TermLease(EpochChain epochs, StepClock clock, Outbox outbox, TermWitness witness) {
+  TermLease(
+      EpochChain epochs,
+      StepClock clock,
+      Outbox outbox,
+      TermWitness witness,
+      FreshnessRequester freshness) {
+    this.freshness = freshness;
     this.epochs = epochs;
     this.witness = witness;
     this.clock = clock;
@@ -87,6 +97,14 @@ final class TermLease {
 
   void onPlanNotice(int sender, PeerMessage.PlanNotice notice) {
     planNoticesByPeer.put(sender, new Announcement(notice.term(), clock.getNowMs()));
+  }
+
+  void onFreshnessAnswer(int sender, PeerMessage.FreshnessAnswer answer) {
+    if (!isValid() && freshness.verifyAnswer(sender, answer)) {
+      isUnderPlan = false;
+      renewLease();
+      clock.requestPoll();
+    }
   }
 
   /** Reports a peer in a later epoch, from which only a snapshot may be available. */
@@ -136,6 +154,9 @@ final class TermLease {
         isUnderPlan = !isConfirmed;
         renewLease();
         clock.requestPoll();
+      } else if (clock.getNowMs() - waitingSinceMs
+          >= (long) INTERVALS_BEFORE_FRESHNESS_QUERY * getQueryIntervalMs()) {
+        freshness.poll();
       }
     }
   }

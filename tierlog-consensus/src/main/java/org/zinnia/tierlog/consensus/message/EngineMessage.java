@@ -14,6 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
@@ -126,6 +127,14 @@ public sealed interface EngineMessage extends Encodable {
    * @param isLate whether one of its proposals has had no certificate for a timeout
    */
   record Keepalive(EngineId engine, View view, boolean isLate) implements EngineMessage {
+    @Override
+    public EngineId getEngine() {
+      return engine;
+    }
+  }
+
+  /** To a lane's committee: signs {@link LaneEvidence.LostQuorum.Claim}. */
+  record LostQuorumVote(EngineId engine, Bytes signature) implements EngineMessage {
     @Override
     public EngineId getEngine() {
       return engine;

@@ -49,6 +49,7 @@ final class EngineMessageCodec {
   private static final int ROLL_CALL = 22;
   private static final int ROLL_CALL_ANSWER = 23;
   private static final int ROLL_CALL_RESULT = 24;
+  private static final int LOST_QUORUM_VOTE = 25;
 
   private EngineMessageCodec() {}
 
@@ -75,6 +76,8 @@ final class EngineMessageCodec {
       case ViewAnswer m ->
           out.writeByte(VIEW_ANSWER).write(m.statement()).writeFixedBytes(m.signature());
       case ViewConflict m -> out.writeByte(VIEW_CONFLICT).write(m.engine()).write(m.view());
+      case EngineMessage.LostQuorumVote m ->
+          out.writeByte(LOST_QUORUM_VOTE).write(m.engine()).writeFixedBytes(m.signature());
       case Resignation m -> out.writeByte(RESIGNATION).write(m.engine()).write(m.view());
       case NonceRequest m ->
           out.writeByte(NONCE_REQUEST)
@@ -116,6 +119,9 @@ final class EngineMessageCodec {
           new NewView(in.readInt(), TimeoutCertificate.decode(in), QuorumCertificate.decode(in));
       case VIEW_ANSWER -> new ViewAnswer(ViewStatement.decode(in), readSignature(in));
       case VIEW_CONFLICT -> new ViewConflict(EngineId.decode(in), View.decode(in));
+      case LOST_QUORUM_VOTE ->
+          new EngineMessage.LostQuorumVote(
+              EngineId.decode(in), in.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
       case RESIGNATION -> new Resignation(EngineId.decode(in), View.decode(in));
       case NONCE_REQUEST ->
           new NonceRequest(EngineId.decode(in), Nonce.decode(in), in.readBoolean());

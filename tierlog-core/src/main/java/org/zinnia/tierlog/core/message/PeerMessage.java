@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.Reply;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
  * A message from one replica to another. The transport authenticates the sender, and may drop
@@ -563,6 +564,11 @@ public sealed interface PeerMessage extends Encodable {
 
   /** The sender has the log of {@code term}, and all of it that the receiver can supply. */
   record ReleaseNotice(long term) implements DiskCheck {}
+
+  /** From a validator without a lease: asks for the proof that a block is newer than its nonce. */
+  record FreshnessQuery(Nonce nonce) implements DiskCheck {}
+
+  record FreshnessAnswer(OrderCertificate order, FreshnessProof proof) implements DiskCheck {}
 
   /** Asks for a {@link TermNotice} whose boundaries start at {@code epoch}. */
   record TermQuery(long epoch) implements DiskCheck {

@@ -34,6 +34,7 @@ import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /** Encodes a message as a type byte and then its fields in declaration order. */
 public final class PeerMessageCodec {
@@ -83,6 +84,8 @@ public final class PeerMessageCodec {
   private static final int RELEASE_QUERY = 114;
   private static final int RELEASE_NOTICE = 115;
 
+  private static final int FRESHNESS_QUERY = 80;
+  private static final int FRESHNESS_ANSWER = 81;
   private static final int START_NOTICE = 45;
   private static final int NEXT_SEED = 52;
 
@@ -194,6 +197,9 @@ public final class PeerMessageCodec {
       case PeerMessage.PlanNotice m -> out.writeByte(PLAN_NOTICE).writeLong(m.term());
       case PeerMessage.ReleaseQuery m -> out.writeByte(RELEASE_QUERY).writeLong(m.term());
       case PeerMessage.ReleaseNotice m -> out.writeByte(RELEASE_NOTICE).writeLong(m.term());
+      case PeerMessage.FreshnessQuery m -> out.writeByte(FRESHNESS_QUERY).write(m.nonce());
+      case PeerMessage.FreshnessAnswer m ->
+          out.writeByte(FRESHNESS_ANSWER).write(m.order()).write(m.proof());
       case PeerMessage.TermQuery m -> out.writeByte(TERM_QUERY).writeLong(m.epoch());
       case ReplyRequest m -> out.writeByte(REPLY_REQUEST).writeLong(m.height());
       case ReplyDelivery m ->
@@ -285,6 +291,9 @@ public final class PeerMessageCodec {
       case PLAN_NOTICE -> new PeerMessage.PlanNotice(in.readLong());
       case RELEASE_QUERY -> new PeerMessage.ReleaseQuery(in.readLong());
       case RELEASE_NOTICE -> new PeerMessage.ReleaseNotice(in.readLong());
+      case FRESHNESS_QUERY -> new PeerMessage.FreshnessQuery(Nonce.decode(in));
+      case FRESHNESS_ANSWER ->
+          new PeerMessage.FreshnessAnswer(OrderCertificate.decode(in), FreshnessProof.decode(in));
       case TERM_QUERY -> new PeerMessage.TermQuery(in.readLong());
       case REPLY_REQUEST -> new ReplyRequest(in.readLong());
       case REPLY_DELIVERY ->

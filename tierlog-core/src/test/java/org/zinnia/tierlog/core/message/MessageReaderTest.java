@@ -194,6 +194,7 @@ class MessageReaderTest {
                   6)),
           new PeerMessage.TermNotice(7, 2, List.of()),
           new PeerMessage.TermQuery(3),
+          new PeerMessage.FreshnessQuery(new Nonce(1, 2)),
           new PeerMessage.PlanNotice(3),
           new PeerMessage.ClockQuery(1234),
           new PeerMessage.ClockReply(1234, 5678),

@@ -34,6 +34,7 @@ public final class Lane {
   private final TransferProgress transferProgress;
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
   private IntConsumer forgerListener = _ -> {};
+  private LaneEvidence.@Nullable LostQuorum lostQuorum;
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
   private @Nullable QuorumCertificate committed;
@@ -162,10 +163,18 @@ public final class Lane {
   }
 
   /**
-   * Returns this replica's proof that the committee is corrupted, until a block has recorded one.
+   * Returns this replica's proof that the committee is corrupted or lost, until a block has
+   * recorded one.
    */
   public @Nullable LaneEvidence getUnrecordedEvidence() {
-    return isSuspended ? null : evidenceFinder.getEvidence();
+    LaneEvidence found = evidenceFinder.getEvidence();
+    return isSuspended ? null : found != null ? found : lostQuorum;
+  }
+
+  /** Keeps verified evidence for tier 2. */
+  public void onQuorumLost(LaneEvidence.LostQuorum evidence) {
+    lostQuorum = evidence;
+    clock.requestPoll();
   }
 
   public LaneStatus getStatus() {

@@ -95,7 +95,7 @@ public final class LogReader {
     for (long height = store.getHorizonHeight() + 1; height <= lastHeight; height++) {
       CommittedBlock block = store.readBlock(height);
       LaneEvidence evidence = block.proposal().getBlock().evidence();
-      if (evidence != null) {
+      if (evidence != null && !(evidence instanceof LaneEvidence.LostQuorum)) {
         files.add(
             new EvidenceFile(
                 clusterId,

@@ -62,6 +62,12 @@ final class SimulatedOperators {
       return false;
     }
     if (needsPlan) {
+      if (cluster.getSpec().hasObservers()) {
+        // Restored disks may know no site that has the boundaries, so the command supplies them.
+        cluster.getMachines().stream()
+            .filter(machine -> machine.getStatus() != null)
+            .forEach(Machine::addBoundaries);
+      }
       submitPlan(signPlan());
       cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
     }

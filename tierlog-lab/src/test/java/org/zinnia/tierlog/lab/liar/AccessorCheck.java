@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Calls every public method without parameters on a decoded message and on each of its parts. */
@@ -47,6 +48,11 @@ final class AccessorCheck {
           accessor.method().invoke(value);
         }
       } catch (ReflectiveOperationException e) {
+        // A batch's events are opaque bytes in a message, and this method is their decoder.
+        if (e.getCause() instanceof DecodeException
+            && MessageSchema.formatField(accessor.method()).equals("FeedBatch.decodeEvents")) {
+          continue;
+        }
         throw new IllegalStateException(
             MessageSchema.formatField(accessor.method()) + " throws on a decoded message", e);
       }

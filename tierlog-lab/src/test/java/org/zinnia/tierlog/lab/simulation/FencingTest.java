@@ -26,6 +26,8 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
+import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -33,6 +35,8 @@ import org.zinnia.tierlog.protocol.agreement.StartProof;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -110,6 +114,39 @@ class FencingTest {
     assertThat(Fixtures.getMachines(cluster, 3, 4))
         .map(Machine::getFenceCount)
         .containsExactly(1, 0);
+  }
+
+  /** Bug 1173: the message has arrived under a certificate that its epoch no longer lists. */
+  @ParameterizedTest(name = "usesSnapshot={0}")
+  @ValueSource(booleans = {false, true})
+  void anEarlyMessageOfReplacedKeysDoesNotCountAgainstTheirMember(boolean usesSnapshot) {
+    startCluster(
+        usesSnapshot
+            ? SnapshotCluster.createSpec(4, 1, 1 << 20)
+            : ClusterSpec.create(4, 1, NetworkProfile.LOCAL));
+    cluster.addObserver(new NoFalseAccusation());
+    // The record is invalid in epoch 1.
+    injectedMessages.add(
+        new PeerMessage.GovernanceReport(
+            new EngineId(1, EngineId.TOP_LAYER), Fixtures.signFifthMember(cluster)));
+    cluster.getScheduler().runFor(1000);
+    assertThat(injectedMessages).isEmpty();
+    isDropped =
+        message ->
+            usesSnapshot
+                && message instanceof PeerMessage.BlockResponse
+                && getMachine(3).getLog().getSpans().size() == 1;
+    Member replaced = SimulatedKeys.createMember(cluster.getSpec(), liar, 1);
+    new SimulatedOperators(cluster).changeMembers(List.of(new MemberChange(liar, replaced)));
+    Runnable heal = Fixtures.partition(cluster, List.of(getMachine(3)));
+    waitUntil(() -> cluster.getLatestEpoch().getNumber() == 1);
+    commitBlocks(4 * SnapshotCluster.LAG_BLOCKS);
+
+    heal.run();
+    waitUntil(() -> getMachine(3).getStatus().epoch() == 1);
+    commitBlocks(8);
+
+    assertThat(getMachine(3).getStatus().installedSnapshotCount()).isEqualTo(usesSnapshot ? 1 : 0);
   }
 
   /** Bug 451. */

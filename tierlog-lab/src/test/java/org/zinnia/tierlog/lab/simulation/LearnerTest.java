@@ -71,6 +71,39 @@ class LearnerTest {
     new ProgressResumes(cluster).measureRecoveryMs();
   }
 
+  /** Bug 1123. */
+  @ParameterizedTest(name = "isFormatted={0}")
+  @ValueSource(booleans = {false, true})
+  void aBareQuorumResumesWithALearnerThatHasRestartedDuringItsPromotion(boolean isFormatted) {
+    startCluster();
+    addLearner();
+    getMachine(3).killProcess();
+    Machine learner = getMachine(NEW_MEMBER);
+    if (isFormatted) {
+      learner.formatDisk();
+    } else {
+      learner.wipeDisk();
+    }
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof PeerMessage.PromotionRequest && machine.equals(learner)) {
+              cluster.getScheduler().scheduleAfter(10, learner::killProcess);
+            }
+          }
+        });
+    learner.startProcess();
+    waitForPromotion();
+    assertThat(learner.getStatus()).isNull();
+
+    learner.startProcess();
+
+    new ProgressResumes(cluster).waitUntilSaved();
+    assertThat(learner.getStatus().isActive()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"1500, 0", "0, 2000"})
   void aLearnerFollowsButIsNotPromotedUntilItKeepsUp(int syncMs, int executionMs) {

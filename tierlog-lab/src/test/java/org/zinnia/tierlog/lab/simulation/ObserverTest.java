@@ -12,7 +12,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -170,10 +169,8 @@ class ObserverTest {
     waitUntil(() -> cluster.getSite(SECONDARY).getStatus().isActive());
   }
 
+  /** Bug 1054. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1054: a standby's disk is untrusted until its own process is promoted",
-      withExceptions = AssertionError.class)
   void aBareQuorumResumesWithAStandbyThatHasRestartedDuringItsPromotion() {
     startCluster();
     cluster.getSite(3).killProcess();
@@ -194,6 +191,29 @@ class ObserverTest {
     standby.startProcess();
 
     waitUntil(() -> standby.getStatus().isActive());
+  }
+
+  /** Bug 1054: the promoted disk has voted, and its backup from during the promotion has not. */
+  @Test
+  void aBackupOfAStandbyFromDuringItsPromotionCompletesNoQuorum() {
+    startCluster();
+    cluster.getSite(3).killProcess();
+    Machine standby = cluster.getSite(SECONDARY);
+    standby.wipeDisk();
+    standby.startProcess();
+    cluster.getScheduler().runFor(10_000);
+    standby.requestPromotion();
+    cluster.getScheduler().runFor(10);
+    standby.backUpDisk();
+    waitUntil(() -> standby.getStatus().isVoting());
+    cluster.getScheduler().runFor(2000);
+
+    standby.restoreDataDirectory();
+    standby.startProcess();
+    cluster.getScheduler().runFor(TIMEOUT_MS);
+
+    assertThat(standby.getStatus().isActive()).isFalse();
+    assertThat(standby.createRecoveryReport().isDiskTrusted()).isFalse();
   }
 
   @Test

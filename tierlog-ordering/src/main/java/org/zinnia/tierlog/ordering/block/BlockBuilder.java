@@ -196,7 +196,8 @@ final class BlockBuilder {
     Checkpoint previous = parent.checkpoint();
     long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
     ConfigurationChange change = changeFinder.apply(timestampMs);
-    Bytes seedSignature = rules.isBoundary(previous, view, timestampMs, change) ? signSeed() : null;
+    Bytes seedSignature =
+        rules.isBoundary(previous, view, timestampMs, change, evidence) ? signSeed() : null;
     LogState log = chain.sequence(parent, cut);
     return new Block(
         cut,

@@ -105,11 +105,19 @@ final class BlockRules {
   }
 
   /**
-   * A configuration change or a view of a new term ends the epoch at once, whatever the schedule.
+   * A configuration change, a view of a new term or a lane's lost quorum ends the epoch at once,
+   * whatever the schedule.
    */
   boolean isBoundary(
-      Checkpoint parent, View view, long timestampMs, @Nullable ConfigurationChange change) {
-    return change != null || startsTerm(view) || isBoundaryDue(parent, timestampMs);
+      Checkpoint parent,
+      View view,
+      long timestampMs,
+      @Nullable ConfigurationChange change,
+      @Nullable LaneEvidence evidence) {
+    return change != null
+        || evidence instanceof LaneEvidence.LostQuorum
+        || startsTerm(view)
+        || isBoundaryDue(parent, timestampMs);
   }
 
   /** A term's first block orders no batch, because its epoch still accepts revoked bundles. */
@@ -196,7 +204,7 @@ final class BlockRules {
       return "it orders batches while execution lags";
     }
     ConfigurationChange change = checkpoint.getConfigurationChange();
-    if (isBoundary(previous, proposal.getView(), checkpoint.timestampMs(), change)
+    if (isBoundary(previous, proposal.getView(), checkpoint.timestampMs(), change, block.evidence())
         ? !isSeedSigned(proposal)
         : block.seedSignature() != null) {
       return "its seed signature is missing, invalid or not due";
@@ -210,7 +218,8 @@ final class BlockRules {
     }
     LaneEvidence evidence = block.evidence();
     if (evidence != null
-        && (!evidence.verify(epoch)
+        && (!evidence.isRecordableAfter(previous, epoch)
+            || !evidence.verify(epoch)
             || parent.log().cut().get(evidence.getEngine().lane()).isSuspended())) {
       return "its evidence is invalid or has been recorded before";
     }

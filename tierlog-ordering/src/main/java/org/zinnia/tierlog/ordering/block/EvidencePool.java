@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -27,8 +28,10 @@ final class EvidencePool {
     this.lanes = lanes;
   }
 
-  void onReport(int sender, LaneEvidence evidence) {
-    if (verifiedByLane.containsKey(evidence.getEngine().lane()) || faultySenders.get(sender)) {
+  void onReport(int sender, LaneEvidence evidence, Checkpoint committed) {
+    if (verifiedByLane.containsKey(evidence.getEngine().lane())
+        || faultySenders.get(sender)
+        || !evidence.isRecordableAfter(committed, epoch)) {
       return;
     }
     if (evidence.verify(epoch)) {
@@ -48,10 +51,10 @@ final class EvidencePool {
   }
 
   /** Returns a report for each corrupted lane that is not suspended yet. */
-  List<PeerMessage> listReports() {
+  List<PeerMessage> listReports(Checkpoint committed) {
     for (Lane lane : lanes) {
       LaneEvidence found = lane.getUnrecordedEvidence();
-      if (found != null) {
+      if (found != null && found.isRecordableAfter(committed, epoch)) {
         verifiedByLane.putIfAbsent(found.getEngine().lane(), found);
       }
     }

@@ -314,7 +314,8 @@ public final class TopLayer extends TierHost {
       case PeerMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
           reporter.onRepeatRequest();
       case PeerMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
-      case PeerMessage.EvidenceReport report -> evidencePool.onReport(sender, report.evidence());
+      case PeerMessage.EvidenceReport report ->
+          evidencePool.onReport(sender, report.evidence(), getCheckpoint());
       case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
       case PeerMessage.PromotionRequest request ->
           promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
@@ -449,7 +450,7 @@ public final class TopLayer extends TierHost {
     List<PeerMessage> reports = new ArrayList<>();
     if (!isCatchingUp()) {
       reports.addAll(governancePool.listReports(getCheckpoint()));
-      reports.addAll(evidencePool.listReports());
+      reports.addAll(evidencePool.listReports(getCheckpoint()));
       reports.addAll(promotionPool.listReports(getCheckpoint()));
       reports.addAll(memberRecordPool.listReports(getCheckpoint()));
     }

@@ -67,6 +67,9 @@ public final class ProtocolVersion {
   /** The first version in which a recovery plan has {@link CarriedChanges}. */
   public static final int CARRIED_CHANGES = 5;
 
+  /** From this version on, a lane that has lost a quorum of its disks ends the epoch. */
+  public static final int LOST_QUORUMS = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

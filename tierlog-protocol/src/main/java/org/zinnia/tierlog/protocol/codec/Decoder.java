@@ -141,7 +141,7 @@ public final class Decoder {
   }
 
   private ByteBuffer require(int byteCount) {
-    if (buffer.remaining() < byteCount) {
+    if (byteCount < 0 || buffer.remaining() < byteCount) {
       throw new DecodeException(
           "input ends at offset "
               + buffer.limit()

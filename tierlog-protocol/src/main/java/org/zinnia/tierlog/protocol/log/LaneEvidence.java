@@ -5,11 +5,17 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Statement;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Domain;
 
 /**
  * Proof that more than a third of a committee is faulty or has lost its votes. A block records it,
@@ -29,10 +35,21 @@ public sealed interface LaneEvidence extends Encodable {
     return List.of();
   }
 
+  /** Returns whether a child of the block with the checkpoint {@code parent} may record this. */
+  default boolean isRecordableAfter(Checkpoint parent, Epoch epoch) {
+    return true;
+  }
+
   static LaneEvidence decode(Decoder decoder) {
     int start = decoder.getOffset();
+    int kind = decoder.readByte();
     LaneEvidence evidence =
-        decoder.readBoolean() ? InvalidBatch.decodeFields(decoder) : Fork.decodeFields(decoder);
+        switch (kind) {
+          case 0 -> Fork.decodeFields(decoder);
+          case 1 -> InvalidBatch.decodeFields(decoder);
+          case 2 -> new LostQuorum(EngineId.decode(decoder), AggregateSignature.decode(decoder));
+          default -> throw new DecodeException("unknown kind of evidence " + kind);
+        };
     Checks.checkRange("evidence size in bytes", decoder.getOffset() - start, 0, MAX_BYTES);
     return evidence;
   }
@@ -103,7 +120,56 @@ public sealed interface LaneEvidence extends Encodable {
 
     @Override
     public void encode(Encoder encoder) {
-      encoder.writeBoolean(false).write(lower).write(higher).writeList(path);
+      encoder.writeByte(0).write(lower).write(higher).writeList(path);
+    }
+  }
+
+  /**
+   * A quorum's statement that it has lost its votes in the lane. It accuses nobody, and the block
+   * that records it ends the epoch.
+   */
+  record LostQuorum(EngineId engine, AggregateSignature signature) implements LaneEvidence {
+    /** Limits how often liars that are a quorum of one committee can end an epoch. */
+    public static final long MIN_EPOCH_DURATION_MS = 60_000;
+
+    /** What each member of that quorum signs. */
+    public record Claim(EngineId engine) implements Statement {
+      @Override
+      public Domain getDomain() {
+        return Domain.LOST_QUORUM;
+      }
+
+      @Override
+      public void encode(Encoder encoder) {
+        encoder.write(engine);
+      }
+    }
+
+    @Override
+    public EngineId getEngine() {
+      return engine;
+    }
+
+    @Override
+    public boolean verify(Epoch epoch) {
+      return epoch.getConfiguration().version() >= ProtocolVersion.LOST_QUORUMS
+          && epoch.getCommittees().stream()
+              .anyMatch(
+                  committee ->
+                      committee.getEngine().equals(engine)
+                          && signature.signers().cardinality() >= committee.getQuorum()
+                          && committee.verifySignature(new Claim(engine), signature));
+    }
+
+    @Override
+    public boolean isRecordableAfter(Checkpoint parent, Epoch epoch) {
+      return parent.timestampMs() - epoch.getStartCheckpoint().timestampMs()
+          >= MIN_EPOCH_DURATION_MS;
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      encoder.writeByte(2).write(engine).write(signature);
     }
   }
 
@@ -140,7 +206,7 @@ public sealed interface LaneEvidence extends Encodable {
 
     @Override
     public void encode(Encoder encoder) {
-      encoder.writeBoolean(true).write(commit).write(batch).writeList(bundles);
+      encoder.writeByte(1).write(commit).write(batch).writeList(bundles);
     }
   }
 }
