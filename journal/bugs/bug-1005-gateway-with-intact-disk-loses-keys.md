@@ -15,7 +15,7 @@ After a second such loss, neither a checkpoint nor another gateway helped.
 
 **A wrong guess.** The first merge kept the bounds of the table's own range. The later loss's index then kept the first prefix revoked. Shared records now take the lower bounds.
 
-**What remains.** If a standby takes over with a gap, and the killed writer returns only after that takeover is pruned too, its table still fills the gap, but not for the payments that were pending.
+A takeover that is pruned too was left open, and is [bug 1118](bug-1118-two-killed-gateways-lose-keys.md).
 
 **Cost.** One sync on the writer's thread for each group of bundles, and about 60 more bytes written for each payment. Neither was measured. The gap's encoding is extended, and that of 0.4.0 is still read.
 

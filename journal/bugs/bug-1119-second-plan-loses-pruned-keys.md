@@ -1,13 +1,14 @@
-# Bug 1119: a second plan from the same backup loses the pruned keys
+# Bug 1119: a second plan from the same backup lost the pruned keys
 
-Open. **Found by** an independent model tester, on real processes. It is a remainder of [bug 1025](bug-1025-plan-on-pruned-log-loses-keys.md). The gateway's table was of the first plan's term, which the second plan discarded as a whole.
-The gateway skipped all pruned records, and deleted its previous table. Nothing is paid twice.
+Fixed. **Found by** an independent model tester, on real processes. It is a remainder of [bug 1025](bug-1025-plan-on-pruned-log-loses-keys.md). The gateway's table was of the first plan's term, which the second plan discarded as a whole.
+The gateway skipped all pruned records, and deleted its previous table. Nothing was paid twice.
 
-**Cause.** The resumed log does not show where that term began, so no row of the table is provably shared.
+**Cause.** The resumed log does not show where that term began, so no row of the table was provably shared.
 
-| Option | Verdict |
-|---|---|
-| Take the start of the present term | Rejected. It is right for the same backup, but with a later one it would report discarded payments as saved |
-| Store the start of each term in the table and its checkpoints | Not built yet |
+**Fix.** The table has each writer's [start record](bug-1118-two-killed-gateways-lose-keys.md), which names its term. `TruncatedTable` takes the last one that the resumed log has kept. That writer's records are shared up to the next start in either log.
 
-**Test.** `PrunedKeysTest.keepsThePrunedKeysAfterASecondPlanFromTheSameBackup`, which is expected to fail.
+Taking the start of the present term was rejected. It is right for the same backup, but with a later one it would report discarded payments as saved.
+
+**What remains.** The backup must hold a start record, so it must be from after the upgrade from 0.4.0.
+
+**Tests.** `PrunedKeysTest.keepsThePrunedKeysAfterASecondPlanFromTheSameBackup`, and for the later backup `.aDiscardedTermDoesNotStandForTheRecordsOfALaterBackup`.

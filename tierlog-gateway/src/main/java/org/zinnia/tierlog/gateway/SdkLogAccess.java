@@ -114,6 +114,16 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlockOf(long index) {
+    return readIfServed(() -> client.findBlock(index));
+  }
+
+  @Override
+  public long getLogSize() {
+    return client.getFloor();
+  }
+
+  @Override
   public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
     return client
         .readRange(firstIndex, Integer.MAX_VALUE)

@@ -60,6 +60,10 @@ public record GatewayRecord(
     CHECKPOINT('K'),
     /** Announces a prefix that no earlier key has, for a table with a {@link KeyGap}. */
     KEY_PREFIX('N'),
+    /** A {@link WriterStart}. */
+    START('S'),
+    /** Raises a counter of the {@link LogFingerprint}. */
+    FINGERPRINT('G'),
     /** Releases before 0.4.0 fenced a stream with the last three kinds, which hold no key. */
     CLAIM('C'),
 
@@ -80,7 +84,7 @@ public record GatewayRecord(
         }
       }
       throw new IllegalArgumentException(
-          "record kind is " + code + ", expected P, M, I, X, T, K, N, C, F or R");
+          "record kind is " + code + ", expected P, M, I, X, T, K, N, S, G, C, F or R");
     }
   }
 
@@ -111,6 +115,30 @@ public record GatewayRecord(
    */
   static Bytes encodeCutoff(long cutoffMs) {
     return writeEnvelope(new Encoder(), Kind.CUTOFF, cutoffMs)
+        .writeLong(RANDOM.nextLong())
+        .toBytes();
+  }
+
+  /** The nonce serves as that of {@link #encodeCutoff} does. */
+  static Bytes encodeStart(Bytes payload, long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.START, timestampMs)
+        .writeFixedBytes(payload)
+        .writeLong(RANDOM.nextLong())
+        .toBytes();
+  }
+
+  /** Returns empty unless {@code instruction} is a {@link Kind#START}. */
+  static Optional<Bytes> parseStartPayload(Bytes instruction) {
+    return Optional.of(instruction)
+        .filter(
+            bytes -> bytes.getLength() == ENVELOPE_BYTES + WriterStart.PAYLOAD_BYTES + Long.BYTES)
+        .flatMap(GatewayRecord::parse)
+        .filter(parsed -> parsed.kind() == Kind.START)
+        .map(_ -> instruction.slice(ENVELOPE_BYTES, WriterStart.PAYLOAD_BYTES));
+  }
+
+  static Bytes encodeFingerprint(long timestampMs) {
+    return writeEnvelope(new Encoder(), Kind.FINGERPRINT, timestampMs)
         .writeLong(RANDOM.nextLong())
         .toBytes();
   }

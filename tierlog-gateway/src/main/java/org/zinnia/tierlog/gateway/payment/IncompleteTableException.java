@@ -11,10 +11,7 @@ final class IncompleteTableException extends IllegalStateException {
   private final transient @Nullable InstructionId missingId;
 
   private IncompleteTableException(String cause, @Nullable InstructionId missingId) {
-    super(
-        cause
-            + ". This gateway does not become the writer until the block is restored, its --checkpoints has"
-            + " a checkpoint that covers it, or its --data is replaced by a copy from a stopped gateway of the member that can. If the record is pruned, it soon goes on without its key");
+    super(cause);
     this.missingId = missingId;
   }
 
@@ -27,14 +24,15 @@ final class IncompleteTableException extends IllegalStateException {
     return new IncompleteTableException(
         "cannot complete the key table: no replica returns instruction "
             + id
-            + ", which may be a payment under any key",
+            + ", which may be a payment under any key. Unless its block is restored, or a checkpoint or another gateway has it, this gateway soon goes on without its key",
         id);
   }
 
   static IncompleteTableException forLostAnchor(TableAnchor anchor) {
     return new IncompleteTableException(
         "cannot verify the key table: no replica returns its last record, at index "
-            + anchor.index(),
+            + anchor.index()
+            + ". This gateway does not become the writer until the block is restored, or the directory keys in its --data is moved away",
         null);
   }
 }

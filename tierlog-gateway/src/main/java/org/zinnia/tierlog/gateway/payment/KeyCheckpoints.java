@@ -141,7 +141,12 @@ public final class KeyCheckpoints {
     try {
       // An unchanged table is copied too. The previous checkpoint can replace a damaged one only
       // while the log has every record after it.
-      if (table.readSnapshot((summary, _) -> summary.nextSequences()).isEmpty()) {
+      if (table.readSnapshot(
+          (summary, _) ->
+              summary.nextSequences().keySet().stream()
+                  .noneMatch(
+                      stream ->
+                          StreamSet.mayHoldKeys(stream.intValue(), summary::getNextSequence)))) {
         // The first record then starts a checkpoint at once.
         lastAttemptNs = OptionalLong.empty();
       } else {
@@ -214,10 +219,13 @@ public final class KeyCheckpoints {
   }
 
   /**
-   * Returns whether a checkpoint has supplied records of {@code gap}. A directory that fails or
-   * hangs supplies none.
+   * Returns whether signed keys or a checkpoint have supplied records of {@code gap}. A directory
+   * that fails or hangs supplies none.
    */
   boolean tryReduceGap(KeyGap gap, CheckpointSource writer) {
+    if (prunedKeys.tryReduceGap()) {
+      return true;
+    }
     if (!search.isDone()) {
       return false;
     }
@@ -315,8 +323,9 @@ public final class KeyCheckpoints {
           file.readRows(_ -> {}).equals(readOrderedDigest(file)),
           "its content does not have the ordered digest");
       TableAnchor anchor = coverage.anchor().orElseThrow();
+      boolean hasFingerprint = LogFingerprint.isInLog(log, member, coverage);
       Checks.checkArgument(
-          anchor.isDiscardedIn(log) || TableCheck.isInLog(log, anchor),
+          anchor.isDiscardedIn(log) || (hasFingerprint && TableCheck.isInLog(log, anchor)),
           "it is that of another log");
       return coverage;
     } catch (EOFException | InvalidProofException | DecodeException | IllegalArgumentException e) {

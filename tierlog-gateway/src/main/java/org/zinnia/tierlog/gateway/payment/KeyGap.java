@@ -21,9 +21,9 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
- * The pruned records that a {@link KeyTable} has skipped. They may hold any key but two sorts: one
- * that is dated too late for a writer to have accepted it then, and one that starts with a random
- * prefix that was drawn afterwards.
+ * The pruned or lost records that a {@link KeyTable} has skipped. They may hold any key but two
+ * sorts: one that is dated too late for a writer to have accepted it then, and one that starts with
+ * a random prefix that was drawn afterwards.
  *
  * @param ranges disjoint
  * @param prefixesByIndex the prefixes that records have announced
@@ -139,6 +139,23 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
   public boolean isProperSubsetOf(KeyGap other) {
     return intersectWith(other).countRecords() == countRecords()
         && countRecords() < other.countRecords();
+  }
+
+  /** Returns this gap without some consecutive records of {@code stream}. */
+  KeyGap removeRecords(long stream, long firstSequence, long endSequence) {
+    RangeSet<Long> removed =
+        TreeRangeSet.create(List.of(Range.closedOpen(firstSequence, endSequence)));
+    return retainSequences(
+        other -> (other == stream ? removed : TreeRangeSet.<Long>create()).complement());
+  }
+
+  /** Returns the skipped records that have an identifier of {@code bundle}. */
+  List<SkippedRange> listRangesOf(SignedKeys bundle) {
+    RangeSet<Long> sequences =
+        TreeRangeSet.create(
+            List.of(Range.closedOpen(bundle.firstSequence(), bundle.getEndSequence())));
+    return retainSequences(stream -> stream == bundle.stream() ? sequences : TreeRangeSet.create())
+        .ranges;
   }
 
   /** {@code other} has no record of this gap. */

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * Keeps a member's key table in step with the log. Its methods block, except for the getters. Only
@@ -21,7 +22,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 public final class KeyIndex {
   private static final Logger LOGGER = System.getLogger(KeyIndex.class.getName());
 
-  /** How long a candidate looks for a gateway that has the pruned keys, before it skips them. */
+  /** How long a candidate looks for a gateway that has the missing keys, before it skips them. */
   private static final Duration GAP_DELAY = Duration.ofSeconds(15);
 
   private final LogAccess log;
@@ -31,6 +32,8 @@ public final class KeyIndex {
   private final MessageCipher cipher;
   private final CutoffPolicy cutoffs;
   private final Optional<KeyCheckpoints> checkpoints;
+  private final LostRanges lostRanges;
+  private volatile long verifiedTerm;
   private volatile boolean isUpToDate;
   private volatile boolean isIncomplete;
 
@@ -78,6 +81,7 @@ public final class KeyIndex {
     this.member = writableStreams.member();
     this.table = new MonitoredKeyTable(table);
     this.cipher = cipher;
+    this.lostRanges = new LostRanges(log, member);
     this.cutoffs = new CutoffPolicy(retention);
   }
 
@@ -91,7 +95,7 @@ public final class KeyIndex {
     return table.findStall();
   }
 
-  /** Returns the pruned records that the table has skipped. */
+  /** Returns the pruned or lost records that the table has skipped. */
   public Optional<KeyGap> getGap() {
     return table.getGap();
   }
@@ -102,10 +106,14 @@ public final class KeyIndex {
   }
 
   /**
-   * Reads the keys that other processes have saved, and skips pruned records that no checkpoint
-   * covers. No writer may be using the table.
+   * Reads the keys that other processes have saved, and skips pruned or lost records that no
+   * checkpoint covers. No writer may be using the table.
    */
   public void updateTable() {
+    updateTable(GAP_DELAY);
+  }
+
+  void updateTable(Duration gapDelay) {
     while (true) {
       try {
         completeTable(CheckpointSource.NONE);
@@ -114,10 +122,10 @@ public final class KeyIndex {
       } catch (IncompleteTableException e) {
         long startNs = incompleteSinceNs.orElseGet(System::nanoTime);
         incompleteSinceNs = OptionalLong.of(startNs);
-        if (checkpoints.isEmpty() || System.nanoTime() - startNs < GAP_DELAY.toNanos()) {
+        if (System.nanoTime() - startNs < gapDelay.toNanos()) {
           throw e;
         }
-        skipRecords(e.getMissingId().flatMap(checkpoints.get()::findGap).orElseThrow(() -> e));
+        skipRecords(e.getMissingId().flatMap(this::findGap).orElseThrow(() -> e));
       }
     }
   }
@@ -135,6 +143,10 @@ public final class KeyIndex {
         readMissingRecords();
         isIncomplete = false;
         KeyGap gap = table.getGap().orElse(null);
+        if (gap != null && lostRanges.isServedAgain(gap)) {
+          lostRanges.readServedRecords(gap, createRecovery(Map.of())::storeSkippedRecords);
+          continue;
+        }
         if (gap == null || checkpoints.isEmpty()) {
           return;
         }
@@ -145,23 +157,65 @@ public final class KeyIndex {
       } catch (IncompleteTableException e) {
         isIncomplete = true;
         InstructionId missingId = e.getMissingId().orElseThrow(() -> e);
-        if (checkpoints.isEmpty() || !checkpoints.get().tryRestoreRecord(missingId, writer)) {
+        if (!mayHoldKey(missingId)) {
+          advanceStreams(findGap(missingId).orElseThrow(() -> e));
+        } else if (checkpoints.isEmpty()
+            || !checkpoints.get().tryRestoreRecord(missingId, writer)) {
           throw e;
         }
       }
     }
   }
 
+  private boolean mayHoldKey(InstructionId id) {
+    Map<Integer, Long> nextSequences = StreamSet.createReserved(member).fetchNextSequences(log);
+    return StreamSet.mayHoldKeys(id.stream(), stream -> nextSequences.getOrDefault(stream, 0L));
+  }
+
+  /** Returns the records from {@code missingId} on that are pruned or lost, or empty if none is. */
+  private Optional<KeyGap> findGap(InstructionId missingId) {
+    return checkpoints
+        .flatMap(own -> own.findGap(missingId))
+        .or(() -> lostRanges.findGap(missingId, findSkippableEnd(missingId)));
+  }
+
+  /** A table of an earlier release may supply the lost records from one of its rows on. */
+  private long findSkippableEnd(InstructionId id) {
+    long endSequence = log.getNextSequences(List.of(id.stream())).join().getFirst();
+    InstructionId nextId = new InstructionId(member, id.stream(), id.sequence() + 1);
+    return table
+        .findLegacyTable()
+        .map(legacy -> legacy.scanRows(nextId, endSequence).ceilingKey(0L))
+        .orElse(Math.max(endSequence, nextId.sequence()));
+  }
+
   void skipRecords(KeyGap gap) {
     LOGGER.log(
         Logger.Level.WARNING,
-        "skipping pruned records below index "
+        "skipping pruned records, or those of a lost block, below index "
             + gap.endIndex()
             + ", which no checkpoint covers; an unknown key that they may hold gets outcome_unknown");
     table.setGap(table.getGap().map(earlier -> earlier.addGap(gap)).orElse(gap));
+    advanceStreams(gap);
+  }
+
+  private void advanceStreams(KeyGap gap) {
     for (KeyGap.SkippedRange range : gap.ranges()) {
-      table.addRows(List.of(), Map.of((int) range.stream(), range.endSequence()));
+      int stream = (int) range.stream();
+      table.raiseAnchor(
+          new TableAnchor(
+              new InstructionId(member, stream, range.endSequence() - 1),
+              range.endIndex() - 1,
+              Hash.ZERO,
+              log.getCertifiedTimeMs(),
+              verifiedTerm));
+      table.addRows(List.of(), Map.of(stream, range.endSequence()));
     }
+  }
+
+  /** Returns whether skipped records are served again, which only a new generation can read. */
+  public boolean isGapServed() {
+    return table.getGap().filter(lostRanges::isServedAgain).isPresent();
   }
 
   /** Starts a checkpoint of the table if one is due, without blocking. Only the writer calls it. */
@@ -189,10 +243,9 @@ public final class KeyIndex {
 
   private void readMissingRecords() {
     long logTerm = log.getLogTerm();
-    StreamSet streams = StreamSet.createReserved(member);
-    Map<Integer, Long> nextSequences = streams.fetchNextSequences(log);
-    if (nextSequences.getOrDefault(StreamSet.GENERATION_STREAM - 1, 0L) == 0) {
-      // Only an instance that also claimed the stream below can have saved keys on this one.
+    Map<Integer, Long> nextSequences = StreamSet.createReserved(member).fetchNextSequences(log);
+    if (!StreamSet.mayHoldKeys(
+        StreamSet.GENERATION_STREAM, stream -> nextSequences.getOrDefault(stream, 0L))) {
       nextSequences.remove(StreamSet.GENERATION_STREAM);
     }
     // A view, which has every used stream again once the table is cleared.
@@ -207,8 +260,8 @@ public final class KeyIndex {
         isUpToDate = false;
         table.clearTable();
       }
-      new KeyRecovery(log, streams, table, cipher, new TreeMap<>(endSequences), logTerm)
-          .recoverKeys();
+      verifiedTerm = logTerm;
+      createRecovery(new TreeMap<>(endSequences)).recoverKeys();
       // This write lets an idle standby notice a disk that hangs.
       table.addRows(List.of(), Map.of());
       table.deletePreviousTables();
@@ -217,6 +270,11 @@ public final class KeyIndex {
       isUpToDate = false;
       throw e;
     }
+  }
+
+  private KeyRecovery createRecovery(Map<Integer, Long> endSequences) {
+    return new KeyRecovery(
+        log, StreamSet.createReserved(member), table, cipher, endSequences, verifiedTerm);
   }
 
   /** No replica can show the record that has taken the identifier of such an anchor. */
@@ -250,6 +308,9 @@ public final class KeyIndex {
     isUpToDate = false;
     updateTable();
     TableAnchor.checkTerm(log, generation.logTerm());
-    return new PaymentWriter(log, writableStreams, generation, table, cutoffs, executor);
+    PaymentWriter writer =
+        new PaymentWriter(log, writableStreams, generation, table, cutoffs, executor);
+    writer.orderStart();
+    return writer;
   }
 }

@@ -147,6 +147,18 @@ final class KeyRecovery {
     }
   }
 
+  /** Adds consecutive {@code records} of one stream that the table has skipped. */
+  void storeSkippedRecords(List<LogEntry> records) {
+    storeRecords(records);
+    InstructionId firstId = records.getFirst().id();
+    table.setGap(
+        table
+            .getGap()
+            .orElseThrow()
+            .removeRecords(
+                firstId.stream(), firstId.sequence(), firstId.sequence() + records.size()));
+  }
+
   private void storeRecords(List<LogEntry> records) {
     table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast()));
     records.forEach(
@@ -198,7 +210,7 @@ final class KeyRecovery {
       return Optional.of(new KeyTable.Row(parsed.instruction().idempotencyKey(), saved, false));
     }
     if (parsed == null || parsed.payment() == null) {
-      return Optional.empty();
+      return WriterStart.createRow(entry);
     }
     Payment payment = cipher.restoreDigest(parsed.payment());
     SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());

@@ -39,7 +39,10 @@ public interface KeyTable {
 
   Optional<KeyGap> getGap();
 
-  /** Precedes the call of {@link #addRows} that skips the gap's records, and is stored with it. */
+  /**
+   * Is stored with the next update. It precedes the call of {@link #addRows} that skips records,
+   * and follows one that supplies them. A gap without ranges is none.
+   */
   void setGap(KeyGap gap);
 
   /** Atomically stores {@code rows}, in their order, and sets the next sequence of some streams. */

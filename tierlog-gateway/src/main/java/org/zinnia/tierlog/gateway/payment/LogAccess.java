@@ -48,6 +48,12 @@ public interface LogAccess {
   /** Returns the first block after a time that has passed. Empty as for {@link #findEntry}. */
   CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs);
 
+  /** Returns the block of an index below the floor. Empty as for {@link #findEntry}. */
+  CompletableFuture<Optional<BlockBounds>> findBlockOf(long index);
+
+  /** Returns the floor, which is above the index of every record that an answer has counted. */
+  long getLogSize();
+
   /** Returns consecutive entries from an index below the floor, or none if the read fails. */
   CompletableFuture<List<LogEntry>> readEntries(long firstIndex);
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,6 +96,9 @@ public final class PaymentWriter {
   private long pendingBytes;
   private long unsentBytes;
 
+  /** Null until the log has ordered it. No payment is signed before. */
+  private @Nullable WriterStart start;
+
   private boolean isStopping;
 
   /** {@code table} must cover everything that was ordered before {@code generation} started. */
@@ -116,6 +120,68 @@ public final class PaymentWriter {
         .getStreams()
         .forEach(
             stream -> streamStates.add(new StreamState(stream, table.getNextSequence(stream))));
+  }
+
+  /**
+   * Orders the {@link WriterStart}, and what the {@link LogFingerprint} lacks. It is called once,
+   * by any thread, before all other methods.
+   */
+  void orderStart() {
+    // The start record revokes the signed keys of all predecessors, which this table now replaces.
+    table.addSignedKeys(List.of());
+    Map<Integer, Bytes> records = new LinkedHashMap<>();
+    for (int stream : LogFingerprint.drawMissingStreams(table::getNextSequence)) {
+      records.put(stream, GatewayRecord.encodeFingerprint(log.estimateTimeMs()));
+    }
+    records.put(
+        StreamSet.START_STREAM,
+        GatewayRecord.encodeStart(
+            WriterStart.encodePayload(streams.member(), generation.logTerm(), table),
+            log.estimateTimeMs()));
+    List<CompletableFuture<List<LogEntry>>> results = new ArrayList<>();
+    records.forEach(
+        (stream, instruction) ->
+            results.add(
+                log.submitBundle(
+                    streams.createId(stream, table.getNextSequence(stream)),
+                    List.of(instruction),
+                    generation)));
+    var _ =
+        CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+            .whenCompleteAsync((_, _) -> recordStart(records, results), executor);
+  }
+
+  private void recordStart(
+      Map<Integer, Bytes> records, List<CompletableFuture<List<LogEntry>>> results) {
+    if (termination.isDone()) {
+      return;
+    }
+    try {
+      List<LogEntry> entries = results.stream().map(result -> result.join().getFirst()).toList();
+      Map<Integer, Long> nextSequences = new HashMap<>();
+      for (LogEntry entry : entries) {
+        checkOwnRecord(entry, records.get(entry.id().stream()));
+        nextSequences.put(entry.id().stream(), entry.id().sequence() + 1);
+      }
+      table.raiseAnchor(
+          TableAnchor.createNext(
+              log,
+              generation.logTerm(),
+              Collections.max(entries, Comparator.comparingLong(LogEntry::index))));
+      KeyTable.Row row = WriterStart.createRow(entries.getLast()).orElseThrow();
+      table.addRows(List.of(row), nextSequences);
+      start = WriterStart.parseRow(row.saved()).orElseThrow();
+      sendPayments();
+      terminateIfDrained();
+    } catch (RuntimeException e) {
+      fail(e);
+    }
+  }
+
+  private static void checkOwnRecord(LogEntry entry, @Nullable Bytes instruction) {
+    if (!entry.instruction().equals(instruction)) {
+      throw new FencedException("another writer has taken identifier " + entry.id());
+    }
   }
 
   /** Completes after {@link #stopAfterDrain}, and fails with the cause of any other end. */
@@ -191,7 +257,7 @@ public final class PaymentWriter {
   public void sendPayments() {
     List<SignedKeys> bundleKeys = new ArrayList<>();
     List<Runnable> sends = new ArrayList<>();
-    while (!unsentPayments.isEmpty() && !termination.isDone()) {
+    while (start != null && !unsentPayments.isEmpty() && !termination.isDone()) {
       StreamState state =
           Collections.min(streamStates, Comparator.comparingInt(other -> other.inFlightCount));
       int maxCount = streams.window() - state.inFlightCount;
@@ -203,7 +269,7 @@ public final class PaymentWriter {
       state.inFlightCount += payments.size();
       bundleKeys.add(
           new SignedKeys(
-              generation,
+              start,
               state.stream,
               firstSequence,
               payments.stream().map(pending -> pending.payment().toSignedKey()).toList()));
@@ -451,9 +517,7 @@ public final class PaymentWriter {
     for (int i = 0; i < entries.size(); i++) {
       EncodedPayment payment = bundle.payments().get(i).payment();
       LogEntry entry = entries.get(i);
-      if (!entry.instruction().equals(payment.instruction())) {
-        throw new FencedException("another writer has taken identifier " + entry.id());
-      }
+      checkOwnRecord(entry, payment.instruction());
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.digest());
       rows.add(new KeyTable.Row(payment.key(), saved, payment.isMessage()));
     }
@@ -509,7 +573,7 @@ public final class PaymentWriter {
   }
 
   private void terminateIfDrained() {
-    if (isStopping && pendingPayments.isEmpty()) {
+    if (isStopping && start != null && pendingPayments.isEmpty()) {
       termination.complete(null);
     }
   }

@@ -28,30 +28,40 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
                 (summary, rows) -> tryRestoreTruncatedTable(missingId, summary, rows)));
   }
 
-  /** A writer signs one record for each identifier, so its generation shows which was ordered. */
+  /** Returns whether signed keys have supplied records that the table has skipped. */
+  boolean tryReduceGap() {
+    boolean isReduced = false;
+    Map<WriterStart, WriterStart.StreamEnds> ownedEnds = new HashMap<>();
+    for (int stream : StreamSet.createWritable(member).getStreams()) {
+      for (SignedKeys bundle : table.listSignedKeys(stream)) {
+        for (var range : table.getGap().map(gap -> gap.listRangesOf(bundle)).orElse(List.of())) {
+          long endSequence = Math.min(range.endSequence(), findOwnedEnd(bundle, ownedEnds));
+          if (range.firstSequence() < endSequence) {
+            table.addRows(createRows(bundle, range.firstSequence(), endSequence), Map.of());
+            table.setGap(
+                table
+                    .getGap()
+                    .orElseThrow()
+                    .removeRecords(stream, range.firstSequence(), endSequence));
+            isReduced = true;
+          }
+        }
+      }
+    }
+    return isReduced;
+  }
+
   private boolean tryRestoreSignedKeys(InstructionId missingId, PrunedHistoryException horizon) {
     int stream = missingId.stream();
     long sequence = missingId.sequence();
-    Map<WriterGeneration, Boolean> spansHorizon = new HashMap<>();
+    Map<WriterStart, WriterStart.StreamEnds> ownedEnds = new HashMap<>();
     List<KeyTable.Row> rows = new ArrayList<>();
     for (SignedKeys bundle : table.listSignedKeys(stream)) {
       long endSequence = Math.min(bundle.getEndSequence(), horizon.getFirstSequence());
-      if (bundle.firstSequence() <= sequence
-          && sequence < endSequence
-          && spansHorizon.computeIfAbsent(
-              bundle.generation(),
-              generation -> lastedUntil(generation, horizon.getFirstIndex()))) {
-        for (; sequence < endSequence; sequence++) {
-          SignedKeys.Key key = bundle.keys().get((int) (sequence - bundle.firstSequence()));
-          if (!key.digest().isEmpty()) {
-            SavedPayment saved =
-                new SavedPayment(
-                    new InstructionId(member, stream, sequence),
-                    SavedPayment.UNKNOWN_INDEX,
-                    key.digest());
-            rows.add(new KeyTable.Row(key.key(), saved, key.isMessage()));
-          }
-        }
+      if (bundle.firstSequence() <= sequence && sequence < endSequence) {
+        endSequence = Math.clamp(findOwnedEnd(bundle, ownedEnds), sequence, endSequence);
+        rows.addAll(createRows(bundle, sequence, endSequence));
+        sequence = endSequence;
       }
     }
     if (sequence == missingId.sequence()) {
@@ -68,23 +78,25 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
   }
 
   /**
-   * Returns whether no other writer has started below {@code endIndex} after {@code generation}.
+   * A writer signs one record for each identifier, so below the result the log has the bundle's.
    */
-  private boolean lastedUntil(WriterGeneration generation, long endIndex) {
-    log.refreshFloor().join();
-    if (log.getTermEndIndex(generation.logTerm()) < endIndex) {
-      return false;
+  private long findOwnedEnd(SignedKeys bundle, Map<WriterStart, WriterStart.StreamEnds> cache) {
+    return cache
+        .computeIfAbsent(bundle.start(), start -> start.findOwnedEnds(log, member, table))
+        .getEndSequence(bundle.stream());
+  }
+
+  private List<KeyTable.Row> createRows(SignedKeys bundle, long firstSequence, long endSequence) {
+    List<KeyTable.Row> rows = new ArrayList<>();
+    for (long sequence = firstSequence; sequence < endSequence; sequence++) {
+      SignedKeys.Key key = bundle.keys().get((int) (sequence - bundle.firstSequence()));
+      if (!key.digest().isEmpty()) {
+        InstructionId id = new InstructionId(member, bundle.stream(), sequence);
+        SavedPayment saved = new SavedPayment(id, SavedPayment.UNKNOWN_INDEX, key.digest());
+        rows.add(new KeyTable.Row(key.key(), saved, key.isMessage()));
+      }
     }
-    long generationCount =
-        log.getNextSequences(List.of(StreamSet.GENERATION_STREAM)).join().getFirst();
-    if (generationCount <= generation.number()) {
-      return generationCount == generation.number();
-    }
-    return log.findEntry(
-            new InstructionId(member, StreamSet.GENERATION_STREAM, generation.number()))
-        .join()
-        .filter(successor -> successor.index() >= endIndex)
-        .isPresent();
+    return rows;
   }
 
   /**
@@ -94,38 +106,30 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
   boolean tryRestoreTruncatedTable(
       InstructionId missingId, TableSummary other, RocksKeyTable.RowSource source)
       throws IOException {
-    TableAnchor anchor = other.anchor().filter(last -> last.isDiscardedIn(log)).orElse(null);
-    if (anchor == null || !other.coversRecord(missingId)) {
+    if (other.anchor().filter(last -> last.isDiscardedIn(log)).isEmpty()
+        || !other.coversRecord(missingId)) {
       return false;
     }
-    long termEndIndex = log.getTermEndIndex(anchor.logTerm());
-    Map<Long, Long> keptRowEnds = new HashMap<>();
-    boolean isIntact =
-        source.tryReadRows(
-            row -> {
-              SavedPayment saved = decodeRow(row);
-              if (saved.hasIndex() && saved.index() < termEndIndex) {
-                keptRowEnds.merge((long) saved.id().stream(), saved.id().sequence() + 1, Math::max);
-              }
-            });
-    if (!isIntact) {
+    Map<Integer, PrunedHistoryException> horizons = new TreeMap<>();
+    for (long stream : other.nextSequences().keySet()) {
+      log.findHorizonAbove(new InstructionId(member, (int) stream, 0))
+          .join()
+          .ifPresent(horizon -> horizons.put((int) stream, horizon));
+    }
+    TruncatedTable truncated = TruncatedTable.tryRead(log, member, other, source, table);
+    if (truncated == null) {
       return false;
     }
     Map<Long, Long> endSequences = new TreeMap<>();
     long endIndex = 0;
-    for (var next : other.nextSequences().entrySet()) {
-      long stream = next.getKey();
-      PrunedHistoryException horizon =
-          log.findHorizonAbove(new InstructionId(member, (int) stream, 0)).join().orElse(null);
-      if (horizon != null) {
-        // Above the end of the term, a pruned record may be one that another gateway has ordered.
-        long sharedEnd =
-            horizon.getFirstIndex() <= termEndIndex
-                ? next.getValue()
-                : keptRowEnds.getOrDefault(stream, 0L);
-        endSequences.put(stream, Math.min(sharedEnd, horizon.getFirstSequence()));
-        endIndex = Math.max(endIndex, Math.min(horizon.getFirstIndex(), termEndIndex));
-      }
+    for (var horizon : horizons.entrySet()) {
+      long firstIndex = horizon.getValue().getFirstIndex();
+      endSequences.put(
+          (long) horizon.getKey(),
+          Math.min(
+              truncated.getSharedEnd(horizon.getKey(), firstIndex),
+              horizon.getValue().getFirstSequence()));
+      endIndex = Math.max(endIndex, Math.min(firstIndex, truncated.getEndIndex()));
     }
     TableSummary shared =
         new TableSummary(
@@ -134,7 +138,7 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
             other.writeCount(),
             other.cutoffMs(),
             Optional.of(TableAnchor.forPrunedRecord(log, missingId, endIndex)),
-            other.gap().map(gap -> gap.truncateTo(endSequences, termEndIndex)));
+            other.gap().map(gap -> gap.truncateTo(endSequences, truncated.getEndIndex())));
     if (!shared.coversRecord(missingId)) {
       return false;
     }

@@ -191,7 +191,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   @Override
   public void setGap(KeyGap newGap) {
-    gap = Optional.of(newGap);
+    gap = Optional.of(newGap).filter(skipped -> !skipped.ranges().isEmpty());
   }
 
   @Override
@@ -210,7 +210,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
       }
       for (var next : sequences.entrySet()) {
         nextSequences.put((long) next.getKey(), next.getValue());
-        signedKeys.removeBundles(batch, next.getKey(), next.getValue());
+        signedKeys.removeBundles(batch, next.getKey(), next.getValue(), gap);
       }
       writeWithSummary(batch);
     } catch (RocksDBException e) {

@@ -41,8 +41,8 @@ final class RowCodec {
         .put(SIGNED_SECTION)
         .putShort((short) bundle.stream())
         .putLong(bundle.firstSequence())
-        .putLong(bundle.generation().logTerm())
-        .putLong(bundle.generation().number())
+        .putLong(bundle.start().logTerm())
+        .putLong(bundle.start().sequence())
         .array();
   }
 

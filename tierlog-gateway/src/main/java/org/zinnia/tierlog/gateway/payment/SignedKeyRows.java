@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -43,11 +44,16 @@ final class SignedKeyRows {
     batch.put(RowCodec.encodeSignedKey(bundle), bundle.toBytes().toArray());
   }
 
-  /** Removes the bundles of {@code stream} that end at or below {@code nextSequence}. */
-  void removeBundles(WriteBatch batch, int stream, long nextSequence) throws RocksDBException {
+  /**
+   * Removes the bundles of {@code stream} that end at or below {@code nextSequence}, and have no
+   * record in {@code gap}.
+   */
+  void removeBundles(WriteBatch batch, int stream, long nextSequence, Optional<KeyGap> gap)
+      throws RocksDBException {
     for (var bundles = getBundles(stream).iterator(); bundles.hasNext(); ) {
       SignedKeys bundle = bundles.next();
-      if (bundle.getEndSequence() <= nextSequence) {
+      if (bundle.getEndSequence() <= nextSequence
+          && gap.stream().allMatch(skipped -> skipped.listRangesOf(bundle).isEmpty())) {
         batch.delete(RowCodec.encodeSignedKey(bundle));
         bundles.remove();
       }
@@ -56,7 +62,7 @@ final class SignedKeyRows {
 
   void removeAllBundles(WriteBatch batch) throws RocksDBException {
     for (int stream : bundlesByStream.keySet()) {
-      removeBundles(batch, stream, Long.MAX_VALUE);
+      removeBundles(batch, stream, Long.MAX_VALUE, Optional.empty());
     }
   }
 

@@ -12,8 +12,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param keys one for each record of the bundle
  */
-public record SignedKeys(
-    WriterGeneration generation, int stream, long firstSequence, List<Key> keys)
+public record SignedKeys(WriterStart start, int stream, long firstSequence, List<Key> keys)
     implements Encodable {
   /** {@code digest} is empty for a record that is no caller's. */
   public record Key(String key, Bytes digest, boolean isMessage) {}
@@ -23,7 +22,7 @@ public record SignedKeys(
 
   static SignedKeys decode(Decoder decoder) {
     return new SignedKeys(
-        new WriterGeneration(decoder.readLong(), decoder.readLong()),
+        WriterStart.decode(decoder),
         decoder.readInt(),
         decoder.readLong(),
         decoder.readList(
@@ -41,8 +40,8 @@ public record SignedKeys(
 
   @Override
   public void encode(Encoder encoder) {
-    encoder.writeLong(generation.logTerm()).writeLong(generation.number());
     encoder
+        .write(start)
         .writeInt(stream)
         .writeLong(firstSequence)
         .writeList(

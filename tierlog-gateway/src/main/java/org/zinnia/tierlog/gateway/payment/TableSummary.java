@@ -36,7 +36,11 @@ record TableSummary(
   }
 
   boolean coversRecord(InstructionId id) {
-    return id.sequence() < nextSequences.getOrDefault((long) id.stream(), 0L);
+    return id.sequence() < getNextSequence(id.stream());
+  }
+
+  long getNextSequence(int stream) {
+    return nextSequences.getOrDefault((long) stream, 0L);
   }
 
   static Map<Long, Long> decodeMap(Decoder decoder) {

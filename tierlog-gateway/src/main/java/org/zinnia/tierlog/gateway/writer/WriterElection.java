@@ -329,6 +329,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
           return;
         }
 
+        if (keys.isGapServed()) {
+          LOGGER.log(Logger.Level.INFO, "renewing the generation, to read records that were lost");
+          return;
+        }
+
         writer.runMaintenance();
         // A writer whose disk hangs cannot notice its successor by itself.
         var _ =
@@ -348,7 +353,10 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       clearWriter();
       writerEnd.complete(null);
       earliestCandidacyNs =
-          System.nanoTime() + (keys.isRenewalDue(startNs) ? 0 : MIN_STANDBY_PERIOD.toNanos());
+          System.nanoTime()
+              + (keys.isRenewalDue(startNs) || keys.isGapServed()
+                  ? 0
+                  : MIN_STANDBY_PERIOD.toNanos());
     }
   }
 

@@ -3,6 +3,9 @@ package org.zinnia.tierlog.gateway.payment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.payment.Payments.createPayment;
+import static org.zinnia.tierlog.gateway.payment.SubmitResult.Status.OUTCOME_UNKNOWN;
+import static org.zinnia.tierlog.gateway.payment.SubmitResult.Status.REPLAYED;
+import static org.zinnia.tierlog.gateway.payment.SubmitResult.Status.SAVED;
 
 import java.time.Duration;
 import java.util.List;
@@ -34,8 +37,10 @@ class KeyIndexTest {
   /** Bug 14: the identifier and the index of a dropped payment are used again. */
   @Test
   void findsAPaymentThatHasReplacedADroppedOne() {
+    startProcess(table);
+    int backupSize = log.entries.size();
     long index = savePaymentAndStop("dropped");
-    log.truncateLog(0);
+    log.truncateLog(backupSize);
     ModelProcess other = startProcess(new MemoryKeyTable());
     assertThat(savePayment(other, "new")).isEqualTo(index);
     startProcess(other.table);
@@ -103,8 +108,10 @@ class KeyIndexTest {
 
   @Test
   void waitsIfAPlanWithinALostRangeMayHaveDroppedItsLastRecord() {
+    startProcess(table);
+    int backupSize = log.entries.size();
     savePayment(startProcess(table), "dropped");
-    log.truncateLog(0);
+    log.truncateLog(backupSize);
     loseBlocks(-1, 30_000);
     log.lostIndexes.add(savePayment(startProcess(new MemoryKeyTable()), "new"));
 
@@ -114,8 +121,10 @@ class KeyIndexTest {
 
   @Test
   void distrustsATableWhoseLastRecordWasReplacedByALostOne() {
+    startProcess(table);
+    int backupSize = log.entries.size();
     long index = savePayment(startProcess(table), "dropped");
-    log.truncateLog(0);
+    log.truncateLog(backupSize);
     log.timeMs += 60_000;
     assertThat(savePayment(startProcess(new MemoryKeyTable()), "new")).isEqualTo(index);
     log.lostIndexes.add(index);
@@ -127,9 +136,9 @@ class KeyIndexTest {
     assertThat(table.findPayments(List.of("dropped", "new"))).containsOnlyKeys("new");
   }
 
-  /** Bug 46: a record of any age may hold a permanent key. */
+  /** Bugs 46 and 1150: a record of any age may hold a permanent key, but no recent dated one. */
   @Test
-  void needsACopyOfATableIfBlocksFromBeforeTheRetentionAreLost() {
+  void refusesOnlyTheKeysThatBlocksFromBeforeTheRetentionMayHold() {
     savePaymentAndStop("old");
     MemoryKeyTable copy = table.copyPrefix(table.getUpdateCount());
     log.entries.forEach(entry -> log.lostIndexes.add(entry.index()));
@@ -138,6 +147,12 @@ class KeyIndexTest {
 
     assertThatThrownBy(() -> startProcess(new MemoryKeyTable()))
         .hasMessageContaining("cannot complete the key table");
+
+    ModelProcess process = startWithGap(new MemoryKeyTable());
+    assertThat(submitKey(process, "old")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(submitKey(process, "recent")).isEqualTo(REPLAYED);
+    log.timeMs += DatedKeys.MAX_CLOCK_SKEW.toMillis() + 1;
+    assertThat(submitKey(process, Payments.createDatedKey(log.timeMs, 1))).isEqualTo(SAVED);
 
     startProcess(copy);
     assertThat(copy.findPayments(List.of("old", "recent"))).hasSize(2);
@@ -178,7 +193,7 @@ class KeyIndexTest {
   /** Bug 46: a lost record that no table has may be a payment under any key. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10_000})
-  void signsNothingUntilALostPaymentIsRestored(int ageH) {
+  void signsNothingWhileItLooksForALostPayment(int ageH) {
     log.lostIndexes.add(savePaymentAndStop("a"));
     log.timeMs += Duration.ofHours(ageH).toMillis();
     int logSize = log.entries.size();
@@ -190,6 +205,78 @@ class KeyIndexTest {
 
     log.lostIndexes.clear();
     assertThat(startProcess(newTable).writer.findPayment("a")).isPresent();
+  }
+
+  /** Bug 1150. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 10_000})
+  void paysNewKeysPastALostPaymentAndReadsItOnceItIsRestored(int ageH) {
+    String datedKey = Payments.createDatedKey(log.timeMs, 1);
+    log.lostIndexes.add(savePaymentAndStop("a"));
+    log.lostIndexes.add(savePaymentAndStop(datedKey));
+    log.timeMs += Duration.ofHours(ageH).toMillis();
+    ModelProcess process = startWithGap(new MemoryKeyTable());
+    String prefix = process.table.getGap().orElseThrow().findPrefix().orElseThrow();
+
+    assertThat(submitKey(process, "a")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(submitKey(process, datedKey)).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(submitKey(process, prefix + "b")).isEqualTo(SAVED);
+
+    log.lostIndexes.clear();
+    ModelProcess repaired = startProcess(process.table);
+    assertThat(repaired.table.getGap()).isEmpty();
+    assertThat(submitKey(repaired, "a")).isEqualTo(REPLAYED);
+    assertThat(submitKey(repaired, "c")).isEqualTo(SAVED);
+    assertThat(log.listPaidKeys()).containsExactly("a", datedKey, prefix + "b", "c");
+  }
+
+  /** Bug 1150. */
+  @Test
+  void skipsNoRecordThatIsServed() {
+    ModelProcess first = startProcess(table);
+    for (int i = 0; i < 300; i++) {
+      long index = savePayment(first, "key" + i);
+      if (i >= 20 && i < 157) {
+        log.lostIndexes.add(index);
+      }
+    }
+
+    ModelProcess process = startWithGap(new MemoryKeyTable());
+
+    for (int i = 0; i < 300; i++) {
+      assertThat(submitKey(process, "key" + i))
+          .isEqualTo(i >= 20 && i < 157 ? OUTCOME_UNKNOWN : REPLAYED);
+    }
+  }
+
+  @Test
+  void losesNoKeyWithTheBlocksOfAWritersStart() {
+    ModelProcess first = startProcess(table);
+    log.entries.forEach(entry -> log.lostIndexes.add(entry.index()));
+    savePayment(first, "a");
+
+    ModelProcess process = startProcess(new MemoryKeyTable());
+
+    assertThat(submitKey(process, "a")).isEqualTo(REPLAYED);
+    assertThat(submitKey(process, "b")).isEqualTo(SAVED);
+  }
+
+  /** Starts a process that has already looked for another gateway, and orders its key prefix. */
+  private ModelProcess startWithGap(MemoryKeyTable disk) {
+    ModelProcess process = new ModelProcess(log, disk, new Random(1));
+    process.hasExactSequences = true;
+    KeyIndex keys = new KeyIndex(process, STREAMS, disk, Payments.CIPHER, RETENTION);
+    keys.updateTable(Duration.ZERO);
+    process.start(keys);
+    process.writer.runMaintenance();
+    process.drainSubmissions();
+    return process;
+  }
+
+  private static SubmitResult.Status submitKey(ModelProcess process, String key) {
+    var results = process.trySubmit(List.of(createPayment(key, 1))).orElseThrow();
+    process.drainSubmissions();
+    return results.getFirst().join().status();
   }
 
   /** The offsets are from the log's time, which then advances by a minute. */

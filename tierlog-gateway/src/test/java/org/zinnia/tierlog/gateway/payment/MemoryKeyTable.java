@@ -54,7 +54,7 @@ final class MemoryKeyTable implements KeyTable {
 
   @Override
   public void setGap(KeyGap newGap) {
-    applyUpdate(table -> table.gap = Optional.of(newGap));
+    applyUpdate(table -> table.gap = Optional.of(newGap).filter(gap -> !gap.ranges().isEmpty()));
   }
 
   @Override

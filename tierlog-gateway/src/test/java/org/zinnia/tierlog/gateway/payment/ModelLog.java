@@ -56,7 +56,7 @@ final class ModelLog {
   LongPredicate isLostTime = _ -> false;
 
   private final NavigableMap<Long, Long> jumpEndsByStartMs = new TreeMap<>();
-  private final List<Long> entryTimes = new ArrayList<>();
+  final List<Long> entryTimes = new ArrayList<>();
 
   private final Map<Integer, List<LogEntry>> entriesByStream = new HashMap<>();
   private final List<SignedBundle> signedBundles = new ArrayList<>();

@@ -130,11 +130,18 @@ class ModelProcess implements LogAccess {
       submissions.add(new Submission(bundle, new CompletableFuture<>()));
       return submissions.getLast().result();
     }
-    onStartBundleSigned.run();
+    if (firstId.stream() >= StreamSet.START_STREAM) {
+      onStartBundleSigned.run();
+    }
     if (isKilled) {
       return CompletableFuture.failedFuture(new KilledException());
     }
     log.orderBundle(bundle);
+    if (!log.isDecided(bundle)) {
+      // A successor has revoked the start record.
+      submissions.add(new Submission(bundle, new CompletableFuture<>()));
+      return submissions.getLast().result();
+    }
     floor = log.entries.size();
     return CompletableFuture.completedFuture(log.getWinners(bundle));
   }
@@ -192,6 +199,17 @@ class ModelProcess implements LogAccess {
   public CompletableFuture<Optional<BlockBounds>> findBlockAfter(long timeMs) {
     return CompletableFuture.completedFuture(
         Optional.of(log.getBlockAfter(timeMs)).filter(_ -> !log.isLostTime.test(timeMs)));
+  }
+
+  @Override
+  public CompletableFuture<Optional<BlockBounds>> findBlockOf(long index) {
+    long timeMs = log.entryTimes.get((int) index);
+    return answerUnlessLost(index, new BlockBounds(index, index + 1, timeMs, timeMs));
+  }
+
+  @Override
+  public long getLogSize() {
+    return log.entries.size();
   }
 
   @Override

@@ -43,7 +43,9 @@ class PaymentWriterTest {
     assertThat(results)
         .extracting(result -> result.join().status())
         .containsExactly(Status.SAVED, Status.REPLAYED, Status.CONFLICT);
-    assertThat(results).extracting(result -> result.join().index()).containsOnly(1L);
+    assertThat(results)
+        .extracting(result -> result.join().index())
+        .containsOnly(log.entries.getLast().index());
   }
 
   /** Bug 1012. */
@@ -130,17 +132,18 @@ class PaymentWriterTest {
   }
 
   @Test
-  void takesOverWithOneRecordAfterAStopAndAfterACrash() {
-    assertThat(log.entries).hasSize(1);
+  void takesOverWithTwoRecordsAfterAStopAndAfterACrash() {
+    int fingerprintSize = 8;
+    assertThat(log.entries).hasSize(fingerprintSize + 2);
     first.writer.stopAfterDrain();
     assertThat(first.writer.getTermination()).isCompleted();
 
     assertThat(startProcess(first.table).trySubmit(List.of(createPayment("a", 1)))).isPresent();
-    assertThat(log.entries).hasSize(2);
+    assertThat(log.entries).hasSize(fingerprintSize + 4);
     assertThat(log.findOrderableBundles()).hasSize(1);
 
     startProcess(first.table);
-    assertThat(log.entries).hasSize(3);
+    assertThat(log.entries).hasSize(fingerprintSize + 6);
     assertThat(log.findOrderableBundles()).isEmpty();
   }
 

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.InstructionId;
+import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -78,10 +78,8 @@ class PrunedKeysTest {
     assertThatThrownBy(openProcess("a")::takeOver).isInstanceOf(IncompleteTableException.class);
   }
 
+  /** Bug 1118. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1118: nothing shows that a pruned later generation has signed no payment",
-      withExceptions = IncompleteTableException.class)
   void losesNoKeyIfAStandbyIsKilledDuringItsTakeover() throws IOException {
     PrunedModelProcess killed = openProcess("a").takeOver();
     var _ = killed.submitPayment("pending");
@@ -143,10 +141,8 @@ class PrunedKeysTest {
     assertThat(log.listPaidKeys()).containsExactly("kept", "dropped");
   }
 
+  /** Bug 1119. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1119: a table does not store where its term began",
-      withExceptions = IncompleteTableException.class)
   void keepsThePrunedKeysAfterASecondPlanFromTheSameBackup() throws IOException {
     PrunedModelProcess first = openProcess("a").takeOver();
     assertThat(first.savePayment("kept")).isEqualTo(SAVED);
@@ -164,10 +160,8 @@ class PrunedKeysTest {
     assertThat(third.takeOver().savePayment("kept")).isEqualTo(REPLAYED);
   }
 
+  /** Bug 1120. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1120: a table does not store the indexes of its records without a key",
-      withExceptions = IncompleteTableException.class)
   void keepsThePrunedKeysIfItStartsAPeriodAfterAPlan() throws IOException {
     PrunedModelProcess first = openProcess("a").takeOver();
     assertThat(first.savePayment("kept")).isEqualTo(SAVED);
@@ -203,22 +197,104 @@ class PrunedKeysTest {
     assertThat(resumed.savePayment("dropped")).isEqualTo(OUTCOME_UNKNOWN);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Bug 1106: nothing ties a table whose last record is pruned to one log",
-      withExceptions = AssertionError.class)
-  void replaysNoKeyOfALogFromBeforeTheClusterWasFormattedAgain() throws IOException {
-    ModelLog rehearsal = new ModelLog();
+  /** Bug 1106. The gateway keeps the table, or only the checkpoints, of the earlier log. */
+  @ParameterizedTest
+  @CsvSource({"a, c, false", "c, a, false", "a, c, true", "c, a, true"})
+  void replaysNoKeyOfALogFromBeforeTheClusterWasFormattedAgain(
+      String dataName, String checkpointName, boolean hasPlan) throws IOException {
     try (PrunedModelProcess earlier =
-        new PrunedModelProcess(rehearsal, directory.resolve("data-a"), directory.resolve("old"))) {
+        new PrunedModelProcess(
+            new ModelLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
       assertThat(earlier.takeOver().savePayment("unpaid")).isEqualTo(SAVED);
+      earlier.writeCheckpoint();
     }
     log.timeMs += Duration.ofDays(1).toMillis();
     log.isLostTime = _ -> true;
-    assertThat(openProcess("b").takeOver().savePayment("paid")).isEqualTo(SAVED);
+    PrunedModelProcess writer = openProcess("b").takeOver();
+    assertThat(writer.savePayment("paid")).isEqualTo(SAVED);
+    if (hasPlan) {
+      log.truncateLog(log.entries.size());
+      writer = openProcess("d").takeOver();
+    }
+    assertThat(writer.savePayment("also paid")).isEqualTo(SAVED);
+    pruneLog();
+    PrunedModelProcess process = openProcess(dataName, checkpointName);
+
+    process.keys.updateTable(Duration.ZERO);
+
+    assertThat(process.takeOver().savePayment("unpaid")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(process.savePayment("paid")).isEqualTo(OUTCOME_UNKNOWN);
+  }
+
+  /** Bug 1118. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKilledWriterSuppliesItsPendingKeysAfterALaterWriterIsPrunedToo(boolean isOrdered)
+      throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    assertThat(killed.savePayment("saved")).isEqualTo(SAVED);
+    var _ = killed.submitPayment("pending");
+    if (isOrdered) {
+      killed.resendBundles();
+    }
+    killed.close();
+    pruneLog();
+    PrunedModelProcess later = takeOverWithGap("b");
+    String laterKey = later.keys.getGap().orElseThrow().findPrefix().orElseThrow() + "1";
+    assertThat(later.savePayment(laterKey)).isEqualTo(SAVED);
+    later.writeCheckpoint();
     pruneLog();
 
-    assertThat(openProcess("a").takeOver().savePayment("unpaid")).isNotEqualTo(REPLAYED);
+    PrunedModelProcess restarted = openProcess("a", "b").takeOver();
+
+    assertThat(restarted.keys.getGap()).isEmpty();
+    assertThat(restarted.savePayment(laterKey)).isEqualTo(REPLAYED);
+    assertThat(restarted.savePayment("pending")).isEqualTo(isOrdered ? OUTCOME_UNKNOWN : SAVED);
+    assertThat(restarted.savePayment("new")).isEqualTo(SAVED);
+    assertThat(log.listPaidKeys()).doesNotHaveDuplicates();
+  }
+
+  /** Bug 1120. */
+  @Test
+  void aPlanDoesNotVoidTheSignedKeysOfAWriterThatItKeeps() throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    var _ = killed.submitPayment("pending");
+    killed.resendBundles();
+    killed.close();
+    log.truncateLog(log.entries.size());
+    pruneLog();
+
+    PrunedModelProcess restarted = openProcess("a").takeOver();
+
+    assertThat(restarted.savePayment("pending")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(restarted.savePayment("new")).isEqualTo(SAVED);
+  }
+
+  /** Bug 1119. The second backup has a payment under the identifier of a discarded one. */
+  @Test
+  void aDiscardedTermDoesNotStandForTheRecordsOfALaterBackup() throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("kept")).isEqualTo(SAVED);
+    int firstBackupSize = log.entries.size();
+    assertThat(first.savePayment("revived")).isEqualTo(SAVED);
+    LogEntry revived = log.entries.getLast();
+    first.close();
+    log.truncateLog(firstBackupSize);
+    PrunedModelProcess second = openProcess("a").takeOver();
+    assertThat(second.savePayment("dropped")).isEqualTo(SAVED);
+    second.close();
+    log.truncateLog(firstBackupSize);
+    log.orderBundle(log.signBundle(revived.id(), List.of(revived.instruction())));
+    log.termEndIndexes.replaceAll((_, _) -> (long) log.entries.size());
+    pruneLog();
+    PrunedModelProcess third = openProcess("a");
+    third.discardedTerm = 1;
+
+    third.keys.updateTable(Duration.ZERO);
+
+    assertThat(third.takeOver().savePayment("kept")).isEqualTo(REPLAYED);
+    assertThat(third.savePayment("revived")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(third.savePayment("dropped")).isEqualTo(OUTCOME_UNKNOWN);
   }
 
   /** Bug 1056. */
