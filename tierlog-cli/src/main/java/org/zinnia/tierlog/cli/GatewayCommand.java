@@ -5,6 +5,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,12 @@ final class GatewayCommand implements Callable<Integer> {
       description =
           "A directory on another disk than --data, for copies of the key table. Required if the log has a retention period.")
   @Nullable Path checkpointDirectory;
+
+  @Option(
+      names = "--allow-shared-disk",
+      description =
+          "Accept --checkpoints on the file system of --data, whose loss then loses the pruned idempotency keys.")
+  boolean allowsSharedDisk;
 
   @Option(
       names = "--http",
@@ -179,6 +186,7 @@ final class GatewayCommand implements Callable<Integer> {
 
   private GatewaySettings createSettings() throws IOException {
     Checks.checkRange("--retention-h", retentionHours, 1, MAX_RETENTION_HOURS);
+    checkSeparateDisks();
     return new GatewaySettings(
         client.member,
         instance,
@@ -196,6 +204,20 @@ final class GatewayCommand implements Callable<Integer> {
             : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority),
         rolesFile,
         participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
+  }
+
+  private void checkSeparateDisks() throws IOException {
+    if (checkpointDirectory != null && client.cluster.labDirectory == null && !allowsSharedDisk) {
+      Checks.checkArgument(
+          !readDeviceId(checkpointDirectory).equals(readDeviceId(dataDirectory)),
+          "--checkpoints %s is on the file system of --data %s, so one failure would lose both; name or mount another disk, or pass --allow-shared-disk",
+          checkpointDirectory,
+          dataDirectory);
+    }
+  }
+
+  private static Object readDeviceId(Path directory) throws IOException {
+    return Files.getAttribute(Files.createDirectories(directory), "unix:dev");
   }
 
   /** A lab has only one disk, so its default need only outlive {@code --data}. */

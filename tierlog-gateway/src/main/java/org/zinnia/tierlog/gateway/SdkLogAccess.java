@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.ConflictException;
 import org.zinnia.tierlog.client.InstructionId;
@@ -53,11 +54,28 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
 
-  SdkLogAccess(TierlogClient client, ClientContext context) {
+  /** Connects a client whose reads reflect all that is saved. It blocks. */
+  static SdkLogAccess connect(ClientBuilder builder, ClientContext context) {
+    SdkLogAccess log = new SdkLogAccess(builder.setStreams(0, 0).connect().join(), context);
+    try {
+      // A stale read would make the key table seem ahead of the log.
+      log.refreshFloor().join();
+      return log;
+    } catch (RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  private SdkLogAccess(TierlogClient client, ClientContext context) {
     this.client = client;
     this.context = context;
     this.fileVerifier =
         new ReceiptVerifier(context.getGenesis(), context.getEpochs().getLatestEpoch().getCrypto());
+  }
+
+  TierlogClient getClient() {
+    return client;
   }
 
   @Override

@@ -22,7 +22,7 @@ import org.zinnia.tierlog.gateway.v1.FollowLogRequest;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.protocol.json.Json;
 
-/** Bug 1022: a plan has kept the log below index 2, after which a payment has taken index 2. */
+/** Bug 1022: a plan has kept the log below index 11, and a new writer has taken that index. */
 // A feed that is not refused never ends, and HttpCaller ignores interrupts.
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class DiscardedCursorApiTest {
@@ -34,7 +34,7 @@ class DiscardedCursorApiTest {
   static void payAcrossPlan(@TempDir Path directory) throws Exception {
     fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
     caller = new HttpCaller(fixture.gateway);
-    assertThat(caller.postPayment("kept", 1).join().body()).contains("\"index\":1");
+    assertThat(caller.postPayment("kept", 1).join().body()).contains("\"index\":10");
     fixture.cluster.startTerm(7);
     GatewayFixture.waitUntil(() -> caller.postPayment("later", 1).join().statusCode() < 300);
   }
@@ -47,16 +47,16 @@ class DiscardedCursorApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "log?end_index=4&",
-        "members/1/payments?end_index=4&",
-        "members/1/incoming-payments?end_index=4&",
-        "members/1/statement-lines?end_index=4&",
+        "log?end_index=13&",
+        "members/1/payments?end_index=13&",
+        "members/1/incoming-payments?end_index=13&",
+        "members/1/statement-lines?end_index=13&",
         "members/1/feed-page?"
       })
   void everyHttpFeedChecksAndReturnsTheTerm(String path) {
-    assertThat(caller.sendGet("/v1/" + path + "cursor=3").body())
-        .contains("\"status\":409", "resume at the cursor 2@7");
-    for (String cursor : List.of("2", "3@7", "3@current")) {
+    assertThat(caller.sendGet("/v1/" + path + "cursor=12").body())
+        .contains("\"status\":409", "resume at the cursor 11@7");
+    for (String cursor : List.of("11", "12@7", "12@current")) {
       String body = caller.sendGet("/v1/" + path + "cursor=" + cursor).body();
       assertThat(
               Json.MAPPER.readerFor(Object.class).readValues(body).readAll().getLast().toString())
@@ -67,10 +67,10 @@ class DiscardedCursorApiTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "log?first_index=3",
-        "members/1/payments?first_index=9&end_index=4",
-        "members/1/events?cursor=3",
-        "members/1/statement?since=3"
+        "log?first_index=12",
+        "members/1/payments?first_index=18&end_index=13",
+        "members/1/events?cursor=12",
+        "members/1/statement?since=12"
       })
   void aBareIndexAboveTheKeptLogIsRefused(String path) {
     assertThat(caller.sendGet("/v1/" + path).statusCode()).isEqualTo(409);
@@ -84,8 +84,8 @@ class DiscardedCursorApiTest {
             .build();
     try {
       var stub = GatewayGrpc.newBlockingStub(channel);
-      var log = FollowLogRequest.newBuilder().setEndIndex(4);
-      var feed = FollowIncomingPaymentsRequest.newBuilder().setMember(1).setEndIndex(4);
+      var log = FollowLogRequest.newBuilder().setEndIndex(13);
+      var feed = FollowIncomingPaymentsRequest.newBuilder().setMember(1).setEndIndex(13);
       List<Function<String, String>> readers =
           List.of(
               cursor -> stub.followLog(log.setCursor(cursor).build()).next().getNextCursor(),
@@ -93,8 +93,8 @@ class DiscardedCursorApiTest {
               cursor ->
                   stub.followStatementLines(feed.setCursor(cursor).build()).next().getNextCursor());
       for (Function<String, String> reader : readers) {
-        assertThatThrownBy(() -> reader.apply("3")).hasMessageContaining("FAILED_PRECONDITION");
-        assertThat(reader.apply("3@current")).isEqualTo("4:0:0@7");
+        assertThatThrownBy(() -> reader.apply("12")).hasMessageContaining("FAILED_PRECONDITION");
+        assertThat(reader.apply("12@current")).isEqualTo("13:0:0@7");
       }
     } finally {
       channel.shutdownNow();

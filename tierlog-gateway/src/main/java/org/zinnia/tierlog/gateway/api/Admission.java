@@ -51,10 +51,15 @@ public final class Admission {
     service = readyService;
   }
 
+  /** Refuses new requests until the next {@link #open}, for {@code reason}. */
+  public void suspend(String reason) {
+    closedReason = () -> Optional.of(reason);
+    service = null;
+  }
+
   /** Refuses new requests. Those in progress continue. */
   public void close() {
-    closedReason = () -> Optional.of("the gateway is stopping");
-    service = null;
+    suspend("the gateway is stopping");
   }
 
   /**

@@ -92,6 +92,7 @@ public final class PaymentWriter {
   private final Map<String, PendingPayment> pendingPayments = new HashMap<>();
   private final ArrayDeque<PendingPayment> unsentPayments = new ArrayDeque<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Void> startEvent = new CompletableFuture<>();
   private final KeyWaiters waiters = new KeyWaiters();
   private long pendingBytes;
   private long unsentBytes;
@@ -171,6 +172,7 @@ public final class PaymentWriter {
       KeyTable.Row row = WriterStart.createRow(entries.getLast()).orElseThrow();
       table.addRows(List.of(row), nextSequences);
       start = WriterStart.parseRow(row.saved()).orElseThrow();
+      startEvent.complete(null);
       sendPayments();
       terminateIfDrained();
     } catch (RuntimeException e) {
@@ -182,6 +184,11 @@ public final class PaymentWriter {
     if (!entry.instruction().equals(instruction)) {
       throw new FencedException("another writer has taken identifier " + entry.id());
     }
+  }
+
+  /** Completes once the writer can sign payments. It never fails. */
+  public CompletableFuture<Void> getStart() {
+    return startEvent;
   }
 
   /** Completes after {@link #stopAfterDrain}, and fails with the cause of any other end. */

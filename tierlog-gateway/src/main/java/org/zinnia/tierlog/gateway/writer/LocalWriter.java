@@ -65,6 +65,10 @@ final class LocalWriter implements PaymentStore {
             () -> runOrFail(writer::sendPayments), 0, linger.toMillis(), TimeUnit.MILLISECONDS);
   }
 
+  CompletableFuture<Void> getStart() {
+    return writer.getStart();
+  }
+
   CompletableFuture<Void> getTermination() {
     return writer.getTermination();
   }

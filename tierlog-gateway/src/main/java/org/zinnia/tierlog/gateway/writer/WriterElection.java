@@ -144,6 +144,8 @@ public final class WriterElection implements WriterSource, AutoCloseable {
   public void close() {
     peerListener.close();
     Uninterruptibles.joinUninterruptibly(thread);
+    currentWriter.completeExceptionally(
+        new IllegalStateException("the gateway has closed its connection to the log"));
     tableUpdate.join();
   }
 
@@ -314,15 +316,18 @@ public final class WriterElection implements WriterSource, AutoCloseable {
     CompletableFuture<Long> successor = new CompletableFuture<>();
     try {
       writerEnd = new CompletableFuture<>();
-      LOGGER.log(
-          Logger.Level.INFO,
-          "writer in generation " + generation.number() + " as " + ownAnnouncement);
-      store.complete(writer);
-      currentWriter.complete(new Writer(generation.number(), writer));
       CompletableFuture<Object> generationEnd =
           CompletableFuture.anyOf(termination, writer.getTermination(), successor);
 
       while (!generationEnd.isDone()) {
+        if (!store.isDone() && writer.getStart().isDone()) {
+          LOGGER.log(
+              Logger.Level.INFO,
+              "writer in generation " + generation.number() + " as " + ownAnnouncement);
+          store.complete(writer);
+          currentWriter.complete(new Writer(generation.number(), writer));
+        }
+
         if (keys.isRenewalDue(startNs)) {
           LOGGER.log(
               Logger.Level.INFO, "renewing the generation, before its announcement is pruned");
@@ -345,7 +350,11 @@ public final class WriterElection implements WriterSource, AutoCloseable {
                       }
                     });
 
-        waitForEvent(MAINTENANCE_INTERVAL, generationEnd);
+        waitForEvent(
+            MAINTENANCE_INTERVAL,
+            store.isDone()
+                ? generationEnd
+                : CompletableFuture.anyOf(generationEnd, writer.getStart()));
       }
       generationEnd.join();
     } finally {
@@ -384,7 +393,7 @@ public final class WriterElection implements WriterSource, AutoCloseable {
   }
 
   /** Returns when {@code event} completes or fails, or after {@code timeout}. */
-  private static void waitForEvent(Duration timeout, CompletableFuture<?> event) {
+  public static void waitForEvent(Duration timeout, CompletableFuture<?> event) {
     try {
       Uninterruptibles.getUninterruptibly(event, timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException _) {

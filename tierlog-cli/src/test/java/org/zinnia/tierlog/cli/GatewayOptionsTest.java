@@ -1,0 +1,22 @@
+package org.zinnia.tierlog.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GatewayOptionsTest {
+  /** Bug 1152. With the option, the command gets as far as its missing participants file. */
+  @Test
+  void refusesCheckpointsOnTheDiskOfItsData(@TempDir Path directory) {
+    String command =
+        "gateway --genesis %1$s/genesis.json --member 0 --key %1$s/client.key --data %1$s/data --checkpoints %1$s/copies --participants %1$s/absent.json";
+
+    assertThat(CommandResult.runCommand(command, directory).toString())
+        .contains("is on the file system of --data");
+    assertThat(CommandResult.runCommand(command + " --allow-shared-disk", directory).toString())
+        .contains("absent.json")
+        .doesNotContain("file system");
+  }
+}
