@@ -185,10 +185,9 @@ paths:
           application/xml: {}
       responses:
         "200":
-          description: A pacs.002.001.10 with the final status of each transaction.
+          description: A pacs.002.001.10 with each transaction's final status, or PDNG if that is unknown.
           content:
             application/xml: {}
-        "410": { $ref: "#/components/responses/OutcomeUnknown" }
         "429": { $ref: "#/components/responses/Overloaded" }
         default: { $ref: "#/components/responses/Error" }
   /v1/payment-states:

@@ -318,6 +318,14 @@ class RetentionCommandsTest {
     }
     pruneAllRecords();
 
+    // Bug 1153. The second form of the message must be compared with the pruned one.
+    try (TestGateway intact = startGateway("first")) {
+      assertThat(intact.postMessage(message).body()).contains("<TxSts>PDNG", "<ClrSysRef>");
+      assertThat(intact.postMessage(message.replace("Payee", " Payee")).body())
+          .contains("<TxSts>PDNG", "which is pruned");
+    }
+    pruneAllRecords();
+
     try (TestGateway wiped = startGateway("wiped")) {
       for (String xml : messages) {
         // This header makes the gateway order a rejection of the transaction.
@@ -325,8 +333,8 @@ class RetentionCommandsTest {
             xml.replace(
                 "</GrpHdr>",
                 "<InstdAgt><FinInstnId><BICFI>ZZZZDEFF</BICFI></FinInstnId></InstdAgt></GrpHdr>");
-        assertThat(wiped.postMessage(unknownPayee).body()).contains("\"status\":410");
-        assertThat(wiped.postMessage(xml).body()).contains("\"status\":410");
+        assertThat(wiped.postMessage(unknownPayee).body()).contains("<TxSts>PDNG");
+        assertThat(wiped.postMessage(xml).body()).contains("<TxSts>PDNG");
       }
     }
     assertThat(readPaidAmount()).isEqualTo(2);

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.payment.Payments.createDatedKey;
@@ -143,8 +142,15 @@ class DatedKeysApiTest {
   void keepsAUetrOfVersion7AndRefusesOneThatMayBeAForgottenKey() {
     assertThat(IsoFiles.postFile(standby, createFile(createDatedKey(1, 2))).getFirst().getTxSts())
         .isEqualTo("ACSC");
-    assertThat(caller.postXml(createFile(FORGOTTEN_KEY).getBytes(UTF_8)).statusCode())
-        .isEqualTo(410);
+    // Bug 1153.
+    String mixed =
+        IsoFiles.createFile(
+            "run",
+            IsoFiles.createTransaction("<UETR>" + FORGOTTEN_KEY + "</UETR>"),
+            IsoFiles.createKeyedTransaction("beside", ""));
+    assertThat(IsoFiles.postFile(standby, mixed))
+        .extracting(status -> status.getTxSts())
+        .containsExactly("PDNG", "ACSC");
   }
 
   /** Bug 1029. */

@@ -41,8 +41,8 @@ final class GatewayFixture implements AutoCloseable {
           "EUR",
           Map.of("AAAADEFF", "0:0", "BBBBFRPPXXX", "1:0", "123456", "1:0", "CHSIC:200000", "1:0"));
 
-  final FakeCluster cluster = new FakeCluster();
-  final ClientContext context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
+  final FakeCluster cluster;
+  final ClientContext context;
   final Gateway gateway;
 
   /** Of the next gateway, or 0 for a free one. */
@@ -53,6 +53,13 @@ final class GatewayFixture implements AutoCloseable {
 
   GatewayFixture(Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException, GeneralSecurityException {
+    this(new FakeCluster(), directory, requestTimeout, tls);
+  }
+
+  GatewayFixture(FakeCluster cluster, Path directory, Duration requestTimeout, TlsFiles tls)
+      throws IOException {
+    this.cluster = cluster;
+    context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
     gateway = startGateway(0, directory, requestTimeout, tls);
   }
 

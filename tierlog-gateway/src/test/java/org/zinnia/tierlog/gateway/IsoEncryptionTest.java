@@ -77,8 +77,9 @@ class IsoEncryptionTest {
         IntStream.range(0, 50)
             .mapToObj(
                 i ->
-                    createKeyedTransaction(i == 0 ? "key" : "key" + i, "")
-                        .replace("Dupont", "x".repeat(400_000)))
+                    createKeyedTransaction(
+                        i == 0 ? "key" : "key" + i,
+                        IsoFiles.createSupplementaryData("<n>" + "x".repeat(400_000) + "</n>")))
             .toArray(String[]::new);
     byte[] body = createFile("run", transactions).getBytes(UTF_8);
     try (Socket socket =

@@ -110,13 +110,16 @@ class IsoRetryTest {
   /** Bugs 172 and 178: a size depends on the header and the layout, so it is no final status. */
   @Test
   void refusesAFileWhoseTransactionGrowsTooLargeWithItsEscapes() {
-    String file = createFile("€".repeat(32_000), createKeyedTransaction("key", ""));
-    byte[] oversized = file.replace("Dupont", ">".repeat(258_000)).getBytes(UTF_8);
+    String file =
+        createFile(
+            "€".repeat(32_000),
+            createKeyedTransaction("key", createSupplementaryData("<n>filler</n>")));
+    byte[] oversized = file.replace("filler", ">".repeat(258_000)).getBytes(UTF_8);
 
     assertThat(new HttpCaller(fixture.gateway).postXml(oversized).body())
         .contains("\"status\":400", "transaction 1 exceeds");
     assertThat(
-            postFile(fixture.gateway, file.replace("Dupont", ">".repeat(196_000)))
+            postFile(fixture.gateway, file.replace("filler", ">".repeat(196_000)))
                 .getFirst()
                 .getTxSts())
         .isEqualTo("ACSC");
@@ -336,8 +339,17 @@ class IsoRetryTest {
     Path data = directory.resolve("second");
 
     try (Gateway gateway = fixture.startGateway(0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET)) {
-      assertThat(new HttpCaller(gateway).postXml(other.getBytes(UTF_8)).body())
-          .contains("\"status\":503", "--previous-key");
+      // Bug 1153.
+      var statuses =
+          postFile(
+              gateway,
+              createFile(
+                  "run",
+                  createKeyedTransaction("key", "").replace("Dupont", "Durand"),
+                  createKeyedTransaction("new", "")));
+      assertThat(statuses).extracting(status -> status.getTxSts()).containsExactly("PDNG", "ACSC");
+      assertThat(String.join("", statuses.getFirst().getStsRsnInf().getFirst().getAddtlInf()))
+          .contains("--previous-key");
     }
     try (Gateway gateway =
         fixture.startGateway(
@@ -377,6 +389,50 @@ class IsoRetryTest {
     }
   }
 
+  /** Bug 1154. */
+  @Test
+  void repeatsTheFirstStatusWithAnotherPrefixInAnyValue() {
+    String element =
+        "<n xmlns='urn:e' xmlns:p='urn:f' xmlns:other='urn:g' kind='p:Invoice'><m>p:Paid p:Final</m></n>";
+    String file =
+        createFile("run", createKeyedTransaction("key", createSupplementaryData(element)));
+
+    var first = postFile(fixture.gateway, file);
+
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    assertThat(postFile(fixture.gateway, file.replace("xmlns:p", "xmlns:q").replace("p:", "q:")))
+        .isEqualTo(first);
+    assertThat(postFile(fixture.gateway, file.replace("xmlns:p='urn:f'", ""))).isEqualTo(first);
+    for (String value : List.of("other:Paid", "p:Unpaid", "undeclared:Paid", "Paid")) {
+      assertRejected(
+          postFile(fixture.gateway, file.replace("p:Paid", value)).getFirst(), "AM05", "index");
+    }
+  }
+
+  /** Bug 1156. */
+  @Test
+  void doesNotPayAgainWhatThePreviousVersionSettledWithoutAnIdentifier() throws Exception {
+    FakeCluster cluster = FakeCluster.createWithVersion(2);
+    cluster.activateNextVersion();
+    cluster.activateNextVersion();
+    Path data = directory.resolve("upgraded");
+    try (GatewayFixture old = new GatewayFixture(cluster, data, Duration.ofMinutes(1), null)) {
+      old.gateway.close();
+      old.orderMessage(256, "run#1", 1250, createFile("run", createTransaction("")));
+      try (Gateway upgraded = old.startGateway(0, data)) {
+        String file =
+            createFile(
+                "run", createKeyedTransaction("added", ""), createKeyedTransaction("new", ""));
+
+        assertThat(postFile(upgraded, file))
+            .extracting(status -> status.getTxSts())
+            .containsExactly("PDNG", "ACSC");
+        assertThat(new HttpCaller(upgraded).sendGet("/v1/payments/added").statusCode())
+            .isEqualTo(404);
+      }
+    }
+  }
+
   /** Bug 281. */
   @Test
   void settlesACorrectionThatOverridesTheAgentOfTheHeader() {
@@ -405,9 +461,9 @@ class IsoRetryTest {
         .isEqualTo(first);
   }
 
-  /** Bug 286: version 0.2.0 settled these files. */
+  /** Bugs 286 and 1153: version 0.2.0 settled these files. */
   @Test
-  void refusesInvalidFilesThatWereSettledAndReplaysTheirCorrections() throws Exception {
+  void repeatsTheStatusesOfInvalidFilesThatWereSettledAndWritesNothing() throws Exception {
     Function<String, String> createValidFile =
         key -> createFile("run", createKeyedTransaction(key, ""));
     Map<String, UnaryOperator<String>> defectsByKey =
@@ -435,8 +491,13 @@ class IsoRetryTest {
                 defect.apply(createFile("run", createKeyedTransaction(key, ""), unknownPayee));
             String contentType =
                 key.equals("charset") ? "text/xml; charset=iso-8859-1" : "text/xml";
-            assertThat(
-                    new HttpCaller(upgraded).postXml(file.getBytes(UTF_8), "", contentType).body())
+            HttpCaller caller = new HttpCaller(upgraded);
+            assertThat(parseStatuses(caller.postXml(file.getBytes(UTF_8), "", contentType)))
+                .as(key)
+                .extracting(status -> status.getTxSts() + status.getClrSysRef())
+                .containsExactly("ACSC" + indexesByKey.get(key), "PDNGnull");
+            byte[] unsettled = file.replace("<TxId>", "<TxId>new-").getBytes(UTF_8);
+            assertThat(caller.postXml(unsettled, "", contentType).body())
                 .as(key)
                 .contains("\"status\":400", "an earlier one may have");
           });
@@ -468,10 +529,12 @@ class IsoRetryTest {
     String wrongDate =
         file.replace("<SttlmInf>", "<IntrBkSttlmDt>01.02.2026</IntrBkSttlmDt><SttlmInf>");
     assertThat(caller.postXml(wrongDate.getBytes(UTF_8)).body())
-        .contains("\"status\":400", "IntrBkSttlmDt");
+        .contains("<TxSts>ACSC", "<TxSts>PDNG", "IntrBkSttlmDt")
+        .doesNotContain("<TxSts>RJCT");
     String wrongSum = file.replace("</NbOfTxs>", "</NbOfTxs><CtrlSum>1</CtrlSum>");
     assertThat(caller.postXml(wrongSum.getBytes(UTF_8)).body())
-        .contains("\"status\":400", "CtrlSum is 1");
+        .contains("<TxSts>ACSC", "<TxSts>PDNG", "CtrlSum is 1")
+        .doesNotContain("<TxSts>RJCT");
 
     assertThat(fetchLogSize()).isEqualTo(logSize);
     assertThat(caller.sendGet("/v1/payments/new").statusCode()).isEqualTo(404);

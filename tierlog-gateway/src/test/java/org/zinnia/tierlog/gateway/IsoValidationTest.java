@@ -83,7 +83,7 @@ class IsoValidationTest {
           SLEV | XXXX | FF01 | XXXX
           12.50 | 1.5E1 | FF01 | 1.5E1
           Dupont | Dupont</Nm><PstlAdr><AdrTp><Cd>XXXX</Cd></AdrTp></PstlAdr><Nm> | FF01 | XXXX
-          </Cdtr> | </Cdtr><CdtrAcct><Id><IBAN>FR1</IBAN><Othr><Id>2</Id></Othr></Id></CdtrAcct> | FF01 | Othr
+          </Cdtr> | </Cdtr><CdtrAcct><Id><IBAN>FR001</IBAN><Othr><Id>2</Id></Othr></Id></CdtrAcct> | FF01 | Othr
           </Cdtr> | </Cdtr><CdtrAcct><Id/></CdtrAcct> | FF01 | element Id
           <Cdtr> | <Cdtr>Durand | FF01 | Cdtr
           <Cdtr> | <Cdtr role="x"> | FF01 | role

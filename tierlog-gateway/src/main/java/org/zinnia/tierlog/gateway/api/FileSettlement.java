@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.api;
 
 import static org.zinnia.tierlog.gateway.api.ApiException.awaitResult;
 
+import com.google.common.base.Utf8;
 import com.google.common.collect.Maps;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -17,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
@@ -31,6 +31,7 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -109,13 +110,29 @@ public final class FileSettlement {
       Runnable termCheck = termGuard.createTermCheck();
       caller.checkRole();
 
+      if (file.defect() != null) {
+        StatusReport report = reportEarlierPayments(file, file.defect(), deadlineNs);
+        termCheck.run();
+        sink.accept(report);
+        return;
+      }
+      Map<Integer, LogResult> withheld = findPaymentsByPosition(file, deadlineNs);
+
       ApiException.runAfterSubmission(
           () -> {
+            PaymentFile submitted = file.removeTransactions(withheld.keySet());
+            Map<Integer, LogResult> results = new HashMap<>(withheld);
+            Map<String, SubmitResult> resultsByKey =
+                submitPayments(caller, submitted, configurationNumber, deadlineNs);
+            Set<String> refusedKeys = removeRefusals(resultsByKey);
+            results.putAll(
+                resolveResults(
+                    submitted.rejectForApplication(refusedKeys), resultsByKey, deadlineNs));
             StatusReport report =
-                createReport(
-                    file,
-                    submitPayments(caller, file, configurationNumber, deadlineNs),
-                    deadlineNs);
+                new StatusReport(
+                    file.rejectForApplication(refusedKeys),
+                    results,
+                    fetchOutcomes(results.values(), deadlineNs));
             termCheck.run();
             sink.accept(report);
           });
@@ -136,7 +153,71 @@ public final class FileSettlement {
     }
   }
 
-  /** A refusal precedes any look-up, so it proves nothing about the file's transactions. */
+  /**
+   * Repeats the statuses of an invalid file that an earlier release may have accepted, and refuses
+   * it if the log has none of its transactions. It writes nothing, so it rejects none.
+   */
+  private StatusReport reportEarlierPayments(PaymentFile file, String defect, long deadlineNs) {
+    Map<Integer, LogResult> results =
+        new HashMap<>(
+            new RetryResolver(client, checkpoints, cipher, deadlineNs)
+                .resolveResults(file, findConflicts(file.transactions(), deadlineNs)));
+    results.values().removeIf(result -> !(result instanceof StatusReport.Ordered));
+    if (results.isEmpty()) {
+      throw createRefusal(new IllegalArgumentException(defect));
+    }
+    LogResult unknown = new StatusReport.Unknown("correct the file and send it again: " + defect);
+    file.transactions()
+        .forEach(transaction -> results.putIfAbsent(transaction.position(), unknown));
+    return new StatusReport(file, results, fetchOutcomes(results.values(), deadlineNs));
+  }
+
+  /**
+   * Release 0.2.0 paid a transaction without an identifier under its {@code MsgId} and position.
+   * Returns, by position, the transactions with an unused key that may be such a payment.
+   */
+  private Map<Integer, LogResult> findPaymentsByPosition(PaymentFile file, long deadlineNs) {
+    if (epochs.getLatestEpoch().getGenesis().protocolVersion() > ProtocolVersion.TRANSFER_EXPIRY) {
+      return Map.of();
+    }
+    String prefix = file.messageId() + "#";
+    Map<String, FileTransaction> candidates = new HashMap<>();
+    for (FileTransaction transaction : file.transactions()) {
+      String key = transaction.key();
+      String positionKey = prefix + transaction.position();
+      if (key != null
+          && !key.startsWith(prefix)
+          && Utf8.encodedLength(positionKey) <= Payment.MAX_KEY_LENGTH) {
+        candidates.put(positionKey, transaction);
+      }
+    }
+    Map<String, SavedPayment> earlier =
+        router.lookUpKeys(List.copyOf(candidates.keySet()), deadlineNs).payments();
+    candidates.keySet().retainAll(earlier.keySet());
+    Set<Integer> usedPositions =
+        findConflicts(List.copyOf(candidates.values()), deadlineNs).keySet();
+    Map<Integer, LogResult> results = new HashMap<>();
+    candidates.forEach(
+        (key, transaction) -> {
+          if (!usedPositions.contains(transaction.position())) {
+            results.put(
+                transaction.position(),
+                new StatusReport.Unknown(
+                    "an earlier release paid this position of this MsgId without an identifier, under the key "
+                        + key));
+          }
+        });
+    return results;
+  }
+
+  /** A refusal proves nothing about the file's transactions. */
+  private static IllegalArgumentException createRefusal(IllegalArgumentException cause) {
+    return new IllegalArgumentException(
+        cause.getMessage()
+            + "; this request submitted nothing, but an earlier one may have, so keep each UETR and TxId",
+        cause);
+  }
+
   private static PaymentFile readFile(
       InputStream input,
       @Nullable Charset charset,
@@ -145,10 +226,7 @@ public final class FileSettlement {
     try {
       return PaymentFile.read(input, charset, context, lease::acquireMore);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(
-          e.getMessage()
-              + "; this request submitted nothing, but an earlier one may have, so keep each UETR and TxId",
-          e);
+      throw createRefusal(e);
     }
   }
 
@@ -175,9 +253,8 @@ public final class FileSettlement {
     return resultsByKey;
   }
 
-  /** Makes each rejection final, and reads the outcomes. */
-  private StatusReport createReport(
-      PaymentFile submittedFile, Map<String, SubmitResult> resultsByKey, long deadlineNs) {
+  /** Removes and returns the keys that were refused because a jar has replaced the ledger. */
+  private static Set<String> removeRefusals(Map<String, SubmitResult> resultsByKey) {
     Set<String> refusedKeys =
         Set.copyOf(
             Maps.filterValues(
@@ -185,7 +262,12 @@ public final class FileSettlement {
                     result -> result.status() == SubmitResult.Status.WRONG_APPLICATION)
                 .keySet());
     resultsByKey.keySet().removeAll(refusedKeys);
-    PaymentFile file = submittedFile.rejectForApplication(refusedKeys);
+    return refusedKeys;
+  }
+
+  /** Makes each rejection final, and returns what the log holds, by position. */
+  private Map<Integer, LogResult> resolveResults(
+      PaymentFile file, Map<String, SubmitResult> resultsByKey, long deadlineNs) {
     Map<Integer, SubmitResult> results = new HashMap<>();
     List<FileTransaction> rejected = new ArrayList<>();
     for (FileTransaction transaction : file.transactions()) {
@@ -199,10 +281,7 @@ public final class FileSettlement {
       }
     }
     results.putAll(finalizeRejections(rejected, deadlineNs));
-    Map<Integer, LogResult> logResults =
-        new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
-    Map<Long, Outcome> outcomes = fetchOutcomes(logResults.values(), deadlineNs);
-    return new StatusReport(file, logResults, outcomes);
+    return new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
   }
 
   /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
@@ -233,7 +312,9 @@ public final class FileSettlement {
     return findConflicts(transactions, deadlineNs);
   }
 
-  /** Returns a conflict, by position, for each key that is in use. */
+  /**
+   * Returns, by position, a conflict for each key that is in use, or that its outcome is unknown.
+   */
   private Map<Integer, SubmitResult> findConflicts(
       List<FileTransaction> transactions, long deadlineNs) {
     FoundPayments found =
@@ -243,11 +324,12 @@ public final class FileSettlement {
     Map<Integer, SubmitResult> conflicts = new HashMap<>();
     for (FileTransaction transaction : transactions) {
       String key = transaction.key();
-      if (key != null && found.isOutcomeUnknown(key, /* isMessage= */ true)) {
-        throw ApiException.createOutcomeUnknown(key);
-      }
       SavedPayment saved = found.payments().get(key);
-      if (key != null && saved != null) {
+      if (key != null && found.isOutcomeUnknown(key, /* isMessage= */ true)) {
+        conflicts.put(
+            transaction.position(),
+            SubmitResult.createRefusal(key, SubmitResult.Status.OUTCOME_UNKNOWN));
+      } else if (key != null && saved != null) {
         conflicts.put(
             transaction.position(),
             new SubmitResult(key, SubmitResult.Status.CONFLICT, saved.id(), saved.index()));
@@ -265,10 +347,8 @@ public final class FileSettlement {
     }
     Map<Long, Outcome> outcomes = new HashMap<>();
     // No jar executes a payment, so each code is the ledger's or wrong_application.
-    List<OutcomeCode> values = awaitResult(client.getOutcomeCodes(indexes), deadlineNs);
-    for (int i = 0; i < indexes.size(); i++) {
-      outcomes.put(indexes.get(i), Outcome.fromCode((byte) values.get(i).code()));
-    }
+    awaitResult(RetainedOutcomes.fetchOutcomes(client, indexes), deadlineNs)
+        .forEach((index, value) -> outcomes.put(index, Outcome.fromCode((byte) value.code())));
     return outcomes;
   }
 

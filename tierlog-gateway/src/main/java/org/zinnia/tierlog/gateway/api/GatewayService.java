@@ -9,14 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.OutcomeCode;
-import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.StatementReader;
@@ -245,30 +243,8 @@ public final class GatewayService {
 
   /** Returns the outcomes by index, without those below the retention horizon. */
   private Map<Long, OutcomeCode> readRetainedOutcomes(List<Long> indexes, long deadlineNs) {
-    return reads.runRead(indexes.size(), () -> fetchRetainedOutcomes(indexes), deadlineNs);
-  }
-
-  private CompletableFuture<Map<Long, OutcomeCode>> fetchRetainedOutcomes(List<Long> indexes) {
-    return client
-        .getOutcomeCodes(indexes)
-        .thenApply(
-            codes -> {
-              Map<Long, OutcomeCode> outcomes = new HashMap<>();
-              for (int i = 0; i < indexes.size(); i++) {
-                outcomes.put(indexes.get(i), codes.get(i));
-              }
-              return outcomes;
-            })
-        .exceptionallyCompose(
-            failure ->
-                PrunedHistoryException.findIn(failure)
-                    .map(
-                        pruned ->
-                            fetchRetainedOutcomes(
-                                indexes.stream()
-                                    .filter(index -> index >= pruned.getFirstIndex())
-                                    .toList()))
-                    .orElseGet(() -> CompletableFuture.failedFuture(failure)));
+    return reads.runRead(
+        indexes.size(), () -> RetainedOutcomes.fetchOutcomes(client, indexes), deadlineNs);
   }
 
   public PaymentState getPayment(String key) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
@@ -61,7 +62,12 @@ final class RetryResolver {
       if (result == null) {
         continue;
       }
-      if (transaction.payment() != null && result.status() != SubmitResult.Status.CONFLICT) {
+      if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
+        results.put(
+            transaction.position(),
+            new StatusReport.Unknown(
+                "the gateway has lost or forgotten keys, and this may be one"));
+      } else if (transaction.payment() != null && result.status() != SubmitResult.Status.CONFLICT) {
         results.put(transaction.position(), new StatusReport.Ordered(result.index()));
       } else {
         candidates.computeIfAbsent(result.index(), _ -> new ArrayList<>()).add(transaction);
@@ -87,7 +93,31 @@ final class RetryResolver {
     while (!remaining.isEmpty()) {
       long index = remaining.firstKey();
       int count = (int) (remaining.lastKey() - index) + 1;
-      List<LogEntry> entries = awaitResult(client.readRange(index, count), deadlineNs).entries();
+      var read = client.readRange(index, count);
+      long firstRetainedIndex =
+          awaitResult(
+              read.handle(
+                  (_, failure) ->
+                      Optional.ofNullable(failure)
+                          .flatMap(PrunedHistoryException::findIn)
+                          .map(PrunedHistoryException::getFirstIndex)
+                          .orElse(index)),
+              deadlineNs);
+      if (firstRetainedIndex > index) {
+        for (var pruned : remaining.entrySet()) {
+          for (FileTransaction transaction : pruned.getValue()) {
+            if (pruned.getKey() < firstRetainedIndex) {
+              results.put(
+                  transaction.position(),
+                  new StatusReport.Unknown(
+                      "its key is in use at index " + pruned.getKey() + ", which is pruned"));
+            }
+          }
+        }
+        remaining = new TreeMap<>(remaining).tailMap(firstRetainedIndex, true);
+        continue;
+      }
+      List<LogEntry> entries = awaitResult(read, deadlineNs).entries();
       if (entries.isEmpty()) {
         throw new ApiException(
             ApiException.Kind.UNAVAILABLE,
@@ -137,10 +167,9 @@ final class RetryResolver {
           ? new StatusReport.Ordered(entry.index())
           : new StatusReport.Conflict(entry.index());
     } catch (IllegalArgumentException e) {
-      throw new ApiException(
-          ApiException.Kind.UNAVAILABLE,
-          "transaction %d cannot be compared with the payment that has its key, at index %d: %s"
-              .formatted(transaction.position(), entry.index(), e.getMessage()));
+      return new StatusReport.Unknown(
+          "it cannot be compared with the payment at index %d: %s"
+              .formatted(entry.index(), e.getMessage()));
     }
   }
 }

@@ -75,9 +75,6 @@ public final class WriterRouter {
     List<SubmitResult> results = submission.fetchResults();
     metrics.recordResults(results);
     for (SubmitResult result : results) {
-      if (result.status() == SubmitResult.Status.OUTCOME_UNKNOWN) {
-        throw ApiException.createOutcomeUnknown(result.idempotencyKey());
-      }
       if (result.status() == SubmitResult.Status.FUTURE_KEY) {
         throw new ApiException(
             ApiException.Kind.UNAVAILABLE,

@@ -6,8 +6,11 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.stream.XMLStreamReader;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
@@ -17,11 +20,27 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *
  * @param content covers everything but the attributes that have a namespace
  * @param qualifiedAttributes covers those, or is {@link Hash#ZERO} if there are none
+ * @param resolved the digest with each declared prefix in a value replaced by its namespace, or
+ *     null if the element declares no prefix. Only a foreign schema tells such a name from text
  */
-record ContentDigest(Hash content, Hash qualifiedAttributes) {
-  /** Version 0.2.0 stored messages without their qualified attributes. */
+record ContentDigest(Hash content, Hash qualifiedAttributes, @Nullable ContentDigest resolved) {
+  private static final Pattern PREFIX =
+      Pattern.compile("(?<![\\p{L}\\p{N}_.-])([\\p{L}_][\\p{L}\\p{N}_.-]*+):(?=[\\p{L}_])");
+
+  /** 96 bits, so that replacing prefixes enlarges a value at most eightfold. */
+  private static final int PREFIX_DIGEST_CHARS = 24;
+
   boolean matchesStored(ContentDigest stored) {
-    return equals(stored) || new ContentDigest(content, Hash.ZERO).equals(stored);
+    return matchesLiterally(stored)
+        || Objects.requireNonNullElse(resolved, this)
+            .matchesLiterally(Objects.requireNonNullElse(stored.resolved, stored));
+  }
+
+  /** Version 0.2.0 stored messages without their qualified attributes. */
+  private boolean matchesLiterally(ContentDigest stored) {
+    return content.equals(stored.content)
+        && (stored.qualifiedAttributes.equals(qualifiedAttributes)
+            || stored.qualifiedAttributes.equals(Hash.ZERO));
   }
 
   /** Takes each tag with the text before it. Fields end with U+0000, which XML cannot contain. */
@@ -34,7 +53,22 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
 
     private final Map<String, String> elementNamespaceDigests = new HashMap<>();
 
+    private final boolean resolvesValues;
+    private final @Nullable Builder resolvedBuilder;
+
+    Builder(boolean hasPrefixes) {
+      this(false, hasPrefixes ? new Builder(true, null) : null);
+    }
+
+    private Builder(boolean resolvesValues, @Nullable Builder resolvedBuilder) {
+      this.resolvesValues = resolvesValues;
+      this.resolvedBuilder = resolvedBuilder;
+    }
+
     void startElement(String text, XMLStreamReader reader) {
+      if (resolvedBuilder != null) {
+        resolvedBuilder.startElement(text, reader);
+      }
       appendText(text)
           .append('<')
           .append(
@@ -61,14 +95,18 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
       content.append('>');
     }
 
-    void endElement(String text) {
-      appendText(text).append('/');
+    void endElement(String text, XMLStreamReader reader) {
+      if (resolvedBuilder != null) {
+        resolvedBuilder.endElement(text, reader);
+      }
+      appendText(resolvePrefixes(text, reader)).append('/');
     }
 
     ContentDigest buildDigest() {
       return new ContentDigest(
           hashText(content),
-          qualifiedAttributes.isEmpty() ? Hash.ZERO : hashText(qualifiedAttributes));
+          qualifiedAttributes.isEmpty() ? Hash.ZERO : hashText(qualifiedAttributes),
+          resolvedBuilder == null ? null : resolvedBuilder.buildDigest());
     }
 
     /** Replaces the prefix in the value of an {@code xsi:type}, if it is declared. */
@@ -76,7 +114,7 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
       String value = reader.getAttributeValue(index).strip();
       if (!reader.getAttributeNamespace(index).equals(XMLConstants.W3C_XML_SCHEMA_INSTANCE_NS_URI)
           || !reader.getAttributeLocalName(index).equals("type")) {
-        return value;
+        return resolvePrefixes(value, reader);
       }
       int colonIndex = value.indexOf(':');
       String namespace =
@@ -88,6 +126,27 @@ record ContentDigest(Hash content, Hash qualifiedAttributes) {
           : elementNamespaceDigests.computeIfAbsent(namespace, this::digestElementNamespace)
               + ' '
               + value.substring(colonIndex + 1);
+    }
+
+    /** A name in the element's own namespace may also be written without a prefix. */
+    private String resolvePrefixes(String value, XMLStreamReader reader) {
+      if (!resolvesValues) {
+        return value;
+      }
+      String ownDigest = digestNamespace(reader.getNamespaceURI());
+      return PREFIX
+          .matcher(value)
+          .replaceAll(
+              match -> {
+                String namespace = reader.getNamespaceURI(match.group(1));
+                if (Strings.isNullOrEmpty(namespace)) {
+                  return match.group();
+                }
+                String digest = digestNamespace(namespace);
+                return digest.equals(ownDigest)
+                    ? ""
+                    : '\1' + digest.substring(0, PREFIX_DIGEST_CHARS);
+              });
     }
 
     private StringBuilder appendText(String text) {

@@ -12,6 +12,7 @@ import com.google.common.xml.XmlEscapers;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ final class ElementCopier {
 
   private final XMLStreamReader reader;
   private final int maxChars;
+  private final Consumer<Runnable> checkRunner;
   private final StringBuilder xml;
 
   /** The text since the last tag, which the parser may deliver in several parts. */
@@ -40,7 +42,12 @@ final class ElementCopier {
   /** The namespaces that each open element declares, by prefix, outermost first. */
   private final ArrayDeque<Map<String, String>> scopes = new ArrayDeque<>();
 
-  ElementCopier(XMLStreamReader reader, StringBuilder copyBuffer, int maxChars) {
+  ElementCopier(
+      XMLStreamReader reader,
+      StringBuilder copyBuffer,
+      int maxChars,
+      Consumer<Runnable> checkRunner) {
+    this.checkRunner = checkRunner;
     this.xml = copyBuffer;
     this.reader = reader;
     this.maxChars = maxChars;
@@ -190,11 +197,17 @@ final class ElementCopier {
     if (CONTROL_CHARACTERS.matchesNoneOf(value)) {
       return value;
     }
-    Checks.checkArgument(
-        CONTROL_CHARACTERS.matchesNoneOf(value.strip()),
-        "a value on line %d has a control character, which XML 1.0 does not allow",
-        reader.getLocation().getLineNumber());
-    return CONTROL_CHARACTERS.removeFrom(value);
+    boolean isOnlyAround = CONTROL_CHARACTERS.matchesNoneOf(value.strip());
+    checkRunner.accept(
+        () ->
+            Checks.checkArgument(
+                isOnlyAround,
+                "a value on line %d has a control character, which XML 1.0 does not allow",
+                reader.getLocation().getLineNumber()));
+    // Version 0.2.0 stored the replacement character.
+    return isOnlyAround
+        ? CONTROL_CHARACTERS.removeFrom(value)
+        : CONTROL_CHARACTERS.replaceFrom(value, '\uFFFD');
   }
 
   private void appendEndTag(String name) {

@@ -13,6 +13,7 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
@@ -48,6 +49,7 @@ final class Pacs008Reader {
   private static final int BUFFER_BYTES_PER_INPUT_BYTE = 8;
 
   private final IntConsumer chargeBytes;
+  private final Consumer<Runnable> checkRunner;
   private final CountingInputStream input;
   private final int maxElementBytes;
   private final XMLStreamReader reader;
@@ -70,7 +72,18 @@ final class Pacs008Reader {
   Pacs008Reader(
       InputStream source, @Nullable Charset charset, int maxElementBytes, IntConsumer chargeBytes)
       throws XMLStreamException {
+    this(source, charset, maxElementBytes, chargeBytes, Runnable::run);
+  }
 
+  /** {@code checkRunner} runs the checks after whose failure the reading can go on. */
+  Pacs008Reader(
+      InputStream source,
+      @Nullable Charset charset,
+      int maxElementBytes,
+      IntConsumer chargeBytes,
+      Consumer<Runnable> checkRunner)
+      throws XMLStreamException {
+    this.checkRunner = checkRunner;
     this.chargeBytes = chargeBytes;
     StringBuilder copyBuffer = new StringBuilder();
     this.maxElementBytes = maxElementBytes;
@@ -91,7 +104,7 @@ final class Pacs008Reader {
                   }
                 }),
             chargeBytes);
-    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes);
+    copier = new ElementCopier(reader, copyBuffer, 2 * maxElementBytes, checkRunner);
     // The parser adds the byte order to UTF-16 and UTF-32.
     conflictingCharset =
         Charset.forName(reader.getEncoding()).equals(charset)
@@ -185,10 +198,14 @@ final class Pacs008Reader {
   private String readElement() throws XMLStreamException {
     elementOffset = input.getCount();
     String xml = copier.copyElement(namespace);
-    if (conflictingCharset != null && !isInputAscii && !CharMatcher.ascii().matchesAllOf(xml)) {
-      throw new IllegalArgumentException(
-          "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII"
-              .formatted(conflictingCharset, reader.getEncoding()));
+    if (conflictingCharset != null && !isInputAscii) {
+      checkRunner.accept(
+          () ->
+              Checks.checkArgument(
+                  CharMatcher.ascii().matchesAllOf(xml),
+                  "Content-Type has the charset %s, but the XML has the encoding %s and is not ASCII",
+                  conflictingCharset,
+                  reader.getEncoding()));
     }
     return xml;
   }

@@ -26,10 +26,12 @@ import org.xml.sax.SAXException;
 
 /**
  * The XML schema of the children of {@code FIToFICstmrCdtTrf}, without a namespace. It is generated
- * from Prowide's model, which has every name, order, type and code, but no lengths or patterns.
+ * from Prowide's model, which has every name, order, type and code, but no {@link ValueLimits}.
  */
 final class Pacs008Schema {
   private static final Class<?> MESSAGE_TYPE = FIToFICustomerCreditTransferV08.class;
+  private static final Map<String, String> MAX_OCCURRENCES =
+      Map.of("AdrLine", "7", "RgltryRptg", "10", "RltdRmtInf", "10", "AddtlRmtInf", "3");
   private static final Schema SCHEMA = createSchema();
 
   private Pacs008Schema() {}
@@ -72,6 +74,10 @@ final class Pacs008Schema {
       String codeType = codeTypes.get(child.getAttribute("name"));
       if (codeType != null) {
         child.setAttributeNS(null, "type", codeType);
+      }
+      String maxOccurs = MAX_OCCURRENCES.get(child.getAttribute("name"));
+      if (maxOccurs != null) {
+        child.setAttributeNS(null, "maxOccurs", maxOccurs);
       }
       if (isChoice) {
         child.removeAttribute("minOccurs");

@@ -86,7 +86,7 @@ record ParsedElement(Node root, ContentDigest digest, @Nullable String error) {
 
   static ParsedElement parseXml(String xml) {
     SchemaValidation validation = new SchemaValidation();
-    ContentDigest.Builder digest = new ContentDigest.Builder();
+    ContentDigest.Builder digest = new ContentDigest.Builder(xml.contains(" xmlns:"));
     ArrayDeque<Node> openNodes = new ArrayDeque<>(List.of(new Node("", "")));
     StringBuilder buffer = new StringBuilder();
     try {
@@ -108,7 +108,7 @@ record ParsedElement(Node root, ContentDigest digest, @Nullable String error) {
           openNodes.push(node);
         } else if (event == END_ELEMENT) {
           validation.endElement(text, reader);
-          digest.endElement(text);
+          digest.endElement(text, reader);
           openNodes.pop().text = text;
         }
       }

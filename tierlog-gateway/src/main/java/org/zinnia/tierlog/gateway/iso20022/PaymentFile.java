@@ -23,8 +23,14 @@ import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 
-/** A whole pacs.008, with each valid transaction compressed and encrypted. */
-public record PaymentFile(String messageId, List<FileTransaction> transactions) {
+/**
+ * A whole pacs.008, with each valid transaction compressed and encrypted.
+ *
+ * @param defect why the file is invalid, although all of it could be read. Nothing of such a file
+ *     may be submitted
+ */
+public record PaymentFile(
+    String messageId, List<FileTransaction> transactions, @Nullable String defect) {
   public static final long MAX_FILE_BYTES = 1 << 30;
   public static final int MAX_MEMORY_BYTES = 384 << 20;
 
@@ -33,6 +39,11 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
 
   /** Transactions are mapped in parallel, in chunks of about this size. */
   private static final int CHUNK_CHARS = 256 << 10;
+
+  /**
+   * Bounds the work for an invalid file, whose header has no limit but counts for each transaction.
+   */
+  private static final long MAX_INVALID_HEADER_CHARS = 1 << 28;
 
   private static final int MAX_CHUNKS_IN_PROGRESS = 16;
 
@@ -60,23 +71,38 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
    * Reads all of {@code input}, and calls {@code chargeBytes} for the memory that it needs.
    *
    * @param charset the one that the request names, if any
-   * @throws IllegalArgumentException if the file is invalid or exceeds a limit
+   * @throws IllegalArgumentException if the file cannot be read to its end
    * @throws java.io.UncheckedIOException if {@code input} fails
    */
   public static PaymentFile read(
       InputStream input, @Nullable Charset charset, Context context, IntConsumer chargeBytes) {
     IntConsumer chargeMemory = limitCharges(chargeBytes);
+    FileDefect defect = new FileDefect();
     try {
       Pacs008Reader reader =
-          new Pacs008Reader(input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory);
-      TransactionMapper mapper = new TransactionMapper(context, reader.readGroupHeader(false));
-      List<FileTransaction> transactions = new ChunkedMapping(mapper, chargeMemory).mapAll(reader);
-      return new PaymentFile(mapper.getMessageId(), transactions);
+          new Pacs008Reader(
+              input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory, defect::runCheck);
+      TransactionMapper mapper =
+          new TransactionMapper(context, reader.readGroupHeader(false), defect);
+      List<FileTransaction> transactions =
+          new ChunkedMapping(mapper, chargeMemory, defect).mapAll(reader);
+      return new PaymentFile(mapper.getMessageId(), transactions, defect.getMessage());
     } catch (XMLStreamException e) {
       throw Pacs008Reader.describeFailure(e);
+    } catch (IllegalArgumentException e) {
+      throw defect.getMessage() == null ? e : new IllegalArgumentException(defect.getMessage(), e);
     } catch (CompletionException e) {
       throw e.getCause() instanceof IllegalArgumentException invalid ? invalid : e;
     }
+  }
+
+  public PaymentFile removeTransactions(Set<Integer> positions) {
+    return new PaymentFile(
+        messageId,
+        transactions.stream()
+            .filter(transaction -> !positions.contains(transaction.position()))
+            .toList(),
+        defect);
   }
 
   public List<Payment> listPayments() {
@@ -99,7 +125,8 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
                     transaction.payment() != null && keys.contains(transaction.key())
                         ? transaction.withRejection(rejection)
                         : transaction)
-            .toList());
+            .toList(),
+        defect);
   }
 
   /** Maps transactions on other threads while the caller's thread reads further ones. */
@@ -109,6 +136,7 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     private record Chunk(int charCount, CompletableFuture<List<MappedTransaction>> results) {}
 
     private final TransactionMapper mapper;
+    private final FileDefect defect;
     private final GroupTotals totals;
     private final IntConsumer chargeBytes;
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
@@ -117,8 +145,9 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     private int readCount;
     private int chargedChunkChars;
 
-    ChunkedMapping(TransactionMapper mapper, IntConsumer chargeBytes) {
+    ChunkedMapping(TransactionMapper mapper, IntConsumer chargeBytes, FileDefect defect) {
       this.mapper = mapper;
+      this.defect = defect;
       this.totals = new GroupTotals(mapper.getHeader());
       this.chargeBytes = chargeBytes;
     }
@@ -131,8 +160,11 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
       }
       chunks.forEach(chunk -> chunk.results().join().forEach(this::addTransaction));
       totals.checkCount();
-      totals.checkSums();
-      if (!reader.getSupplementaryData().isEmpty()) {
+      defect.runCheck(totals::checkSums);
+      for (String element : reader.getSupplementaryData()) {
+        defect.runCheck(ParsedElement.parseXml(element)::checkValid);
+      }
+      if (!reader.getSupplementaryData().isEmpty() && defect.getMessage() == null) {
         addSupplementaryData(reader.getSupplementaryData());
       }
       return transactions;
@@ -160,6 +192,10 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
       }
       int firstPosition = readCount + 1;
       readCount += elements.size();
+      Checks.checkArgument(
+          defect.getMessage() == null
+              || (long) readCount * mapper.countSharedChars() <= MAX_INVALID_HEADER_CHARS,
+          "the message is too large to be compared with the log");
       chunks.add(
           new Chunk(
               charCount,
@@ -198,7 +234,6 @@ public record PaymentFile(String messageId, List<FileTransaction> transactions) 
     }
 
     private void addSupplementaryData(List<String> elements) {
-      elements.forEach(element -> ParsedElement.parseXml(element).checkValid());
       String xml = String.join("", elements);
       transactions.replaceAll(
           transaction -> {

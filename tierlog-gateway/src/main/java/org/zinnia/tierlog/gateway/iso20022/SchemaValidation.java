@@ -1,12 +1,17 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import java.util.ArrayList;
+import java.util.List;
 import javax.xml.stream.XMLStreamReader;
 import javax.xml.validation.ValidatorHandler;
 import org.jspecify.annotations.Nullable;
 import org.xml.sax.SAXException;
 import org.xml.sax.helpers.AttributesImpl;
 
-/** Validates one element against {@link Pacs008Schema}, up to its first error. Not thread-safe. */
+/**
+ * Validates one element against {@link Pacs008Schema} and {@link ValueLimits}, up to its first
+ * error. Not thread-safe.
+ */
 final class SchemaValidation {
   private static final ThreadLocal<ValidatorHandler> VALIDATOR =
       ThreadLocal.withInitial(Pacs008Schema::createValidator);
@@ -16,6 +21,8 @@ final class SchemaValidation {
 
   private final ValidatorHandler validator = VALIDATOR.get();
   private final AttributesImpl attributes = new AttributesImpl();
+  private final List<String> path = new ArrayList<>();
+  private @Nullable String currency;
   private int depth;
 
   /** The depth of the open {@code Envlp}, or 0. */
@@ -57,6 +64,8 @@ final class SchemaValidation {
       validator.startElement(Pacs008Reader.getForeignNamespace(reader), name, name, attributes);
       envelopeDepth = name.equals(Pacs008Reader.ENVELOPE_NAME) ? depth : 0;
       previousSibling = "";
+      path.add(name);
+      currency = attributes.getValue("", "Ccy");
     } catch (SAXException e) {
       recordError(name + (name.equals(previousSibling) ? " is repeated" : ""), e);
     }
@@ -72,6 +81,13 @@ final class SchemaValidation {
         } else {
           addText(text);
           validator.endElement("", name, name);
+          if (previousSibling.isEmpty()) {
+            String valueError = ValueLimits.findError(path, text, currency);
+            if (valueError != null) {
+              throw new SAXException(valueError);
+            }
+          }
+          path.removeLast();
           envelopeDepth = 0;
           previousSibling = name;
         }

@@ -17,19 +17,22 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
-/** The pacs.002 that answers a {@link PaymentFile}, with each transaction's final status. */
+/**
+ * The pacs.002 that answers a {@link PaymentFile}, with each transaction's final status if that is
+ * known.
+ */
 public final class StatusReport {
   private static final String DOCUMENT_START =
       "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\">";
   private static final String SETTLED = "ACSC";
   private static final String REJECTED = "RJCT";
+  private static final String UNKNOWN = "PDNG";
   private static final String PARTLY_SETTLED = "PART";
   private static final int MAX_INFORMATION_LENGTH = 105;
   private static final int MAX_IDENTIFIER_LENGTH = 35;
@@ -37,9 +40,7 @@ public final class StatusReport {
   private final FIToFIPaymentStatusReportV10 report = new FIToFIPaymentStatusReportV10();
 
   /** What the log holds for one transaction. */
-  public sealed interface LogResult {
-    long index();
-  }
+  public sealed interface LogResult {}
 
   /** The transaction itself is at {@code index}. */
   public record Ordered(long index) implements LogResult {}
@@ -50,11 +51,14 @@ public final class StatusReport {
   /** An earlier attempt was rejected for {@code reasonCode}, by the record at {@code index}. */
   public record Rejected(long index, String reasonCode) implements LogResult {}
 
+  /** The transaction may have settled, and this request has not submitted it. */
+  public record Unknown(String cause) implements LogResult {}
+
   /**
    * Creates the report.
    *
    * @param results by position; absent only for a rejected transaction whose key is unused
-   * @param outcomes by index, of every {@link Ordered} result
+   * @param outcomes by index, of every {@link Ordered} result that is not pruned
    */
   public StatusReport(
       PaymentFile file, Map<Integer, LogResult> results, Map<Long, Outcome> outcomes) {
@@ -65,10 +69,8 @@ public final class StatusReport {
               transaction, results.get(transaction.position()), outcomes, positionsByIndex));
     }
     int totalCount = file.transactions().size();
-    long settledCount =
-        report.getTxInfAndSts().stream()
-            .filter(status -> status.getTxSts().equals(SETTLED))
-            .count();
+    long settledCount = countStatus(SETTLED);
+    long unknownCount = countStatus(UNKNOWN);
     report.setGrpHdr(
         new GroupHeader91()
             .setMsgId(UUID.randomUUID().toString().replace("-", ""))
@@ -79,11 +81,22 @@ public final class StatusReport {
             .setOrgnlMsgNmId(Pacs008Reader.MESSAGE_NAME)
             .setOrgnlNbOfTxs(Integer.toString(totalCount))
             .setGrpSts(
-                settledCount == totalCount
-                    ? SETTLED
-                    : settledCount == 0 ? REJECTED : PARTLY_SETTLED)
+                unknownCount > 0
+                    ? UNKNOWN
+                    : settledCount == totalCount
+                        ? SETTLED
+                        : settledCount == 0 ? REJECTED : PARTLY_SETTLED)
             .addNbOfTxsPerSts(createCount(SETTLED, settledCount))
-            .addNbOfTxsPerSts(createCount(REJECTED, totalCount - settledCount)));
+            .addNbOfTxsPerSts(createCount(REJECTED, countStatus(REJECTED))));
+    if (unknownCount > 0) {
+      report.getOrgnlGrpInfAndSts().getFirst().addNbOfTxsPerSts(createCount(UNKNOWN, unknownCount));
+    }
+  }
+
+  private long countStatus(String code) {
+    return report.getTxInfAndSts().stream()
+        .filter(status -> status.getTxSts().equals(code))
+        .count();
   }
 
   public void writeXml(OutputStream output) throws IOException {
@@ -129,13 +142,22 @@ public final class StatusReport {
       Integer firstPosition = positionsByIndex.putIfAbsent(index, transaction.position());
       if (firstPosition == null) {
         status.setClrSysRef(Long.toString(index));
-        addOutcome(status, Objects.requireNonNull(outcomes.get(index)));
+        Outcome outcome = outcomes.get(index);
+        if (outcome == null) {
+          setUnknown(status, "it is in the log, but its outcome is pruned");
+        } else {
+          addOutcome(status, outcome);
+        }
       } else {
         addReason(
             status,
             Reason.DUPLICATE.code,
             "it repeats transaction " + firstPosition + ", the payment at index " + index);
       }
+      return status;
+    }
+    if (result instanceof Unknown(String cause)) {
+      setUnknown(status, cause);
       return status;
     }
     if (result instanceof Conflict(long index)) {
@@ -154,6 +176,15 @@ public final class StatusReport {
       addReason(status, rejection.getReason().code, String.valueOf(rejection.getMessage()));
     }
     return status;
+  }
+
+  private static void setUnknown(PaymentTransaction110 status, String cause) {
+    addReason(status, Reason.NARRATIVE.code, Rejection.truncateText(cause));
+    status
+        .setTxSts(UNKNOWN)
+        .getStsRsnInf()
+        .getFirst()
+        .addAddtlInf("it may have settled, so do not send it with another UETR or TxId");
   }
 
   private static void addOutcome(PaymentTransaction110 status, Outcome outcome) {

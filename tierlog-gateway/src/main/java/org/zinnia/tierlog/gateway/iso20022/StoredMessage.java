@@ -72,6 +72,7 @@ public final class StoredMessage {
   private static List<ContentDigest> digestSupplementaryData(Pacs008Reader reader) {
     return reader.getSupplementaryData().stream()
         .map(xml -> ParsedElement.parseXml(xml).digest())
+        .map(digest -> new ContentDigest(digest.content(), digest.qualifiedAttributes(), null))
         .toList();
   }
 }

@@ -31,16 +31,20 @@ final class TransactionMapper {
   private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
   private final PaymentFile.Context context;
+  private final FileDefect defect;
   private final ParsedElement header;
   private final String messagePrefix;
 
-  /** Throws {@link IllegalArgumentException} if {@code headerXml} is invalid or too long. */
-  TransactionMapper(PaymentFile.Context context, String headerXml) {
+  /** Throws {@link IllegalArgumentException} if {@code headerXml} has no {@code MsgId}. */
+  TransactionMapper(PaymentFile.Context context, String headerXml, FileDefect defect) {
     this.context = context;
-    Checks.checkRange(
-        "characters of GrpHdr", headerXml.length(), 0, Pacs008Reader.MAX_SHARED_CHARS);
+    this.defect = defect;
+    defect.runCheck(
+        () ->
+            Checks.checkRange(
+                "characters of GrpHdr", headerXml.length(), 0, Pacs008Reader.MAX_SHARED_CHARS));
     header = ParsedElement.parseXml(headerXml);
-    header.checkValid();
+    defect.runCheck(header::checkValid);
     Checks.checkArgument(!getMessageId().isEmpty(), "GrpHdr: element MsgId is empty");
     messagePrefix =
         "<Document xmlns=\""
@@ -73,10 +77,19 @@ final class TransactionMapper {
     Bytes rejectionId = parsed.computeRejectionId(identifier);
     Payment payment = null;
     Rejection rejection = null;
+    // The size depends on the layout, which a retry may change, so this is no rejection.
+    defect.runCheck(
+        () ->
+            Checks.checkArgument(
+                Utf8.encodedLength(xml) <= MAX_TRANSACTION_BYTES,
+                "transaction %d exceeds %d bytes in UTF-8 with its escapes",
+                position,
+                MAX_TRANSACTION_BYTES));
     try {
       // The log may hold a payment of 0.2.0 under the position. That key is only looked up.
       key = checkKey(identifier.isEmpty() ? getMessageId() + "#" + position : identifier);
-      String error = parsed.transaction().error();
+      String error =
+          defect.getMessage() == null ? parsed.transaction().error() : "the file is invalid";
       if (error != null) {
         throw new Rejection(Reason.INVALID_FORMAT, error);
       }
@@ -91,12 +104,6 @@ final class TransactionMapper {
             "%s is a UUIDv7 that is dated over %d minutes ahead of the log"
                 .formatted(key, DatedKeys.MAX_CLOCK_SKEW.toMinutes()));
       }
-      // The size depends on the layout, which a retry may change, so this is no rejection.
-      Checks.checkArgument(
-          Utf8.encodedLength(xml) <= MAX_TRANSACTION_BYTES,
-          "transaction %d exceeds %d bytes in UTF-8 with its escapes",
-          position,
-          MAX_TRANSACTION_BYTES);
       Participants participants =
           context.participants().selectCurrency(parsed.getAmount().getCurrency());
       CurrencyCode currency =
