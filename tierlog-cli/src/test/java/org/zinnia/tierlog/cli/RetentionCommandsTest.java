@@ -275,8 +275,8 @@ class RetentionCommandsTest {
                 wiped.sendGet(feed + "?end_index=" + client.refreshFloor().join().logSize()).body())
             .containsAnyOf("\"status\":410", "\"idempotency_key\":\"invoice-1\"");
       }
-      assertThat(wiped.postMessage(TestGateway.createMessage("old", "1", "EUR")).statusCode())
-          .isEqualTo(410);
+      assertThat(wiped.postMessage(TestGateway.createMessage("old", "1", "EUR")).body())
+          .contains("<TxSts>PDNG");
       assertThat(wiped.postPayment(createDatedKey(), 4)).isEqualTo(201);
       assertThat(wiped.postPayment(prefix + "1", 8)).isEqualTo(201);
       assertThat(wiped.postMessage(TestGateway.createMessage(prefix + "2", "0.16", "EUR")).body())
