@@ -99,6 +99,11 @@ public final class AccessControl implements AutoCloseable {
     return (tls != null && tls.hasReloadFailed()) || (roles != null && roles.hasFailed());
   }
 
+  /** Returns whether {@code read} is the least role for an HTTP path template or a gRPC method. */
+  public static boolean isReadOperation(String operation) {
+    return Role.findRequiredRole(operation).equals(Optional.of(Role.READ));
+  }
+
   /**
    * Returns the caller at {@code remote}, or throws {@link ForbiddenException} or {@link
    * AccessUnavailableException}.

@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.gateway.access.AccessControl;
 
-/** Admits the requests of both listeners, once the gateway is ready and within one memory bound. */
+/** Admits the requests of both listeners, once the gateway is ready and within a memory bound. */
 public final class Admission {
   public static final int MAX_REQUEST_BYTES = 4 << 20;
 
@@ -23,6 +24,11 @@ public final class Admission {
 
   private final Quota requestBytes =
       new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress");
+
+  /** Reads have their own bound, so that no caller that may only read can keep payments out. */
+  private final Quota readBytes =
+      new Quota(MAX_TOTAL_REQUEST_BYTES, "bytes of requests in progress that read");
+
   private final SubmissionLimiter submissions = new SubmissionLimiter();
   private volatile @Nullable GatewayService service;
   private volatile Supplier<Optional<String>> closedReason = Optional::empty;
@@ -63,15 +69,15 @@ public final class Admission {
   }
 
   /**
-   * Returns an empty share of the same bound, for a request that has not arrived completely, or for
-   * a large answer.
+   * Returns an empty share of the bound of {@code operation}, for a request that has not arrived
+   * completely, or for a large answer.
    */
-  public Quota.Lease createLease() {
-    return requestBytes.acquireLease(0);
+  public Quota.Lease createLease(String operation) {
+    return (AccessControl.isReadOperation(operation) ? readBytes : requestBytes).acquireLease(0);
   }
 
   /** Runs {@code request}, or throws {@link ApiException}. */
-  public void runRequest(Request request) {
+  public void runRequest(String operation, Request request) {
     GatewayService current = service;
     if (current == null) {
       throw new ApiException(
@@ -80,7 +86,8 @@ public final class Admission {
               .get()
               .orElse("the gateway is connecting to the log and recovering its idempotency keys"));
     }
-    try (Quota.Lease lease = requestBytes.acquireLease(REQUEST_OVERHEAD_BYTES)) {
+    try (Quota.Lease lease = createLease(operation)) {
+      lease.acquireMore(REQUEST_OVERHEAD_BYTES);
       request.run(current, lease::acquireMore);
     } catch (ApiException e) {
       metrics.recordFailure(e);

@@ -22,6 +22,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Reservation;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
@@ -40,6 +41,9 @@ public final class ApplicationReads {
   private static final int ELEMENT_OVERHEAD_BYTES = 64;
 
   private static final int MAX_PAGE_OVERHEAD_BYTES = 16 << 20;
+
+  /** Lets one proof fit into its quota, however long the chain is. */
+  private static final int MAX_BOUNDARY_CHARGE_BYTES = 24 << 20;
 
   /** A page ends with the batch that reaches this count. */
   private static final int EVENTS_PER_PAGE = 10_000;
@@ -114,10 +118,19 @@ public final class ApplicationReads {
     ProvenQuery proven = reads.runRead(CALLS_PER_PAGE, () -> client.proveQuery(query), deadlineNs);
     chargeBytes.accept(
         proven.file().proof().toBytes().getLength()
+            + countBoundaryBytes(proven.file().epochBoundaries())
             + Math.min(
                 MAX_PAGE_OVERHEAD_BYTES,
                 ELEMENT_OVERHEAD_BYTES * proven.answer().value().rows().size()));
     return proven;
+  }
+
+  /** Returns the charge for the boundaries of an offline proof, which each epoch makes longer. */
+  static int countBoundaryBytes(List<OrderCertificate> boundaries) {
+    return (int)
+        Math.min(
+            MAX_BOUNDARY_CHARGE_BYTES,
+            boundaries.stream().mapToLong(boundary -> boundary.toBytes().getLength()).sum());
   }
 
   /** Reads from {@code cursor}, or if that is empty from {@code firstBatch}. */

@@ -62,11 +62,16 @@ public final class GatewayService {
   private static final int MAX_STATEMENT_ACCOUNTS =
       Math.clamp(Runtime.getRuntime().maxMemory() / 800, 0, Limits.MAX_ACCOUNTS);
 
-  /** A receipt takes about four times its instruction's size while it is encoded and sent. */
+  /**
+   * A receipt takes about four times the size of its instruction and boundaries while it is encoded
+   * and sent.
+   */
   private static final int MAX_RECEIPT_INSTRUCTION_BYTES = 32 << 20;
 
   private final Quota receiptBytes =
-      new Quota(MAX_RECEIPT_INSTRUCTION_BYTES, "bytes of instructions in receipts in progress");
+      new Quota(
+          MAX_RECEIPT_INSTRUCTION_BYTES,
+          "bytes of instructions and epoch boundaries in receipts in progress");
   private final Quota statementAccounts =
       new Quota(MAX_STATEMENT_ACCOUNTS, "accounts of statements in progress");
   private final Quota statements = new Quota(MAX_STATEMENTS, "statements in progress");
@@ -319,14 +324,14 @@ public final class GatewayService {
             throw new ApiException(Kind.TIMEOUT, "the caller no longer waits for the statement");
           }
         };
-    long endIndex =
-        asOf == null
-            ? awaitResult(floorRefreshes.requestRead(), deadlineNs).logSize()
-            : StatementReader.resolveIndex(client, owner, "as_of", asOf);
-    long firstIndex =
-        since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
     try (Quota.Lease _ = statements.acquireLease(1);
         Quota.Lease accounts = statementAccounts.acquireLease(countAccounts(owner, deadlineNs))) {
+      long endIndex =
+          asOf == null
+              ? awaitResult(floorRefreshes.requestRead(), deadlineNs).logSize()
+              : StatementReader.resolveIndex(client, owner, "as_of", asOf);
+      long firstIndex =
+          since == null ? endIndex : StatementReader.resolveIndex(client, owner, "since", since);
       IntConsumer onOpenedAccounts =
           count -> {
             checkAccountCount(owner, accounts.getHeldAmount() + count);
@@ -361,7 +366,9 @@ public final class GatewayService {
             .runRead(1, () -> client.lookUp(saved.id()), deadlineNs)
             .orElseThrow(
                 () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()));
-    lease.acquireMore(receipt.getInstruction().getLength());
+    lease.acquireMore(
+        receipt.getInstruction().getLength()
+            + ApplicationReads.countBoundaryBytes(receipt.toFile().epochBoundaries()));
     return (provesOutcome
             ? reads.runRead(2, () -> client.proveOutcome(receipt), deadlineNs)
             : receipt)

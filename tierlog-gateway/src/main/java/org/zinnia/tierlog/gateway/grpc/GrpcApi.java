@@ -147,7 +147,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
 
   private void runQuery(
       GatewayService service, QueryRowsRequest request, Consumer<ProvenQuery> sink) {
-    try (Quota.Lease lease = admission.createLease()) {
+    try (Quota.Lease lease = admission.createLease("QueryRows")) {
       sink.accept(
           service
               .getApplication()
@@ -166,7 +166,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
         request,
         responses,
         (service, sink) -> {
-          try (Quota.Lease lease = admission.createLease()) {
+          try (Quota.Lease lease = admission.createLease("ReadEvents")) {
             ApplicationReads.Events page =
                 service
                     .getApplication()
@@ -436,6 +436,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
     Status.Code code = Status.Code.OK;
     try {
       admission.runRequest(
+          String.valueOf(method.getBareMethodName()),
           (service, chargeBytes) -> {
             chargeBytes.accept(request.getSerializedSize());
             operation.accept(service);

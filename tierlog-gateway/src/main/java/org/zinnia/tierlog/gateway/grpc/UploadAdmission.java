@@ -43,7 +43,7 @@ final class UploadAdmission extends ServerStreamTracer.Factory implements Server
 
   @Override
   public ServerStreamTracer newServerStreamTracer(String methodName, Metadata headers) {
-    return new Upload(admission.createLease());
+    return new Upload(admission.createLease(methodName.substring(methodName.lastIndexOf('/') + 1)));
   }
 
   @Override

@@ -91,6 +91,7 @@ final class HttpRouter extends Handler.Abstract {
             ? URLDecoder.decode(match.group(1).replace("+", "%2B"), UTF_8)
             : "";
     admission.runRequest(
+        route.template(),
         (service, chargeBytes) ->
             route
                 .operation()

@@ -286,10 +286,12 @@ public final class KeyIndex {
         .isPresent();
   }
 
-  /** Updates the table after {@code tableUpdate}, unless it is {@link #isUpToDate up to date}. */
+  /**
+   * Updates the table after {@code tableUpdate}, unless it is then {@link #isUpToDate up to date}.
+   */
   public void prepareTable(CompletableFuture<?> tableUpdate) {
+    tableUpdate.join();
     if (!isUpToDate) {
-      tableUpdate.join();
       updateTable();
     }
   }

@@ -204,10 +204,22 @@ public final class WriterElection implements WriterSource, AutoCloseable {
       return;
     }
 
-    // Other gateways can serve while this one rebuilds its table.
-    keys.prepareTable(tableUpdate);
-    if (!termination.isDone() && fetchGeneration().join() == generation) {
-      runCandidate(new WriterGeneration(logTerm, generation + 1));
+    // Other gateways can serve while this one rebuilds its table, and it follows any of them.
+    CompletableFuture<Void> previousUpdate = tableUpdate;
+    CompletableFuture<Void> preparation =
+        keys.isUpToDate()
+            ? CompletableFuture.completedFuture(null)
+            : startTableUpdate(() -> keys.prepareTable(previousUpdate));
+    while (!termination.isDone() && fetchGeneration().join() == generation) {
+      if (preparation.isCompletedExceptionally()) {
+        waitForEvent(RETRY_DELAY, termination);
+        return;
+      }
+      if (preparation.isDone()) {
+        runCandidate(new WriterGeneration(logTerm, generation + 1));
+        return;
+      }
+      waitForEvent(RETRY_DELAY, preparation);
     }
   }
 
@@ -279,16 +291,22 @@ public final class WriterElection implements WriterSource, AutoCloseable {
   private void updateTableIfDue(CheckpointSource writer) {
     if (tableUpdate.isDone() && System.nanoTime() - nextTableUpdateNs >= 0) {
       nextTableUpdateNs = System.nanoTime() + MAINTENANCE_INTERVAL.toNanos();
-      tableUpdate =
-          CompletableFuture.runAsync(
-                  () -> keys.updateTable(writer),
-                  task -> Thread.ofPlatform().name("gateway-table-update").start(task))
-              .exceptionally(
-                  failure -> {
-                    handleFailure(failure);
-                    return null;
-                  });
+      var _ = startTableUpdate(() -> keys.updateTable(writer));
     }
+  }
+
+  /** Makes {@code update} the {@link #tableUpdate}, and returns its result. */
+  private CompletableFuture<Void> startTableUpdate(Runnable update) {
+    CompletableFuture<Void> result =
+        CompletableFuture.runAsync(
+            update, task -> Thread.ofPlatform().name("gateway-table-update").start(task));
+    tableUpdate =
+        result.exceptionally(
+            failure -> {
+              handleFailure(failure);
+              return null;
+            });
+    return result;
   }
 
   /** Returns at once if another gateway starts {@code generation}, and otherwise when it ends. */

@@ -65,7 +65,7 @@ class UploadAdmissionTest {
   }
 
   private static boolean isUnused(Admission admission) {
-    try (Quota.Lease lease = admission.createLease()) {
+    try (Quota.Lease lease = admission.createLease("GetPayment")) {
       lease.acquireMore(64 << 20);
       return true;
     } catch (ApiException _) {

@@ -47,6 +47,9 @@ class WriterElectionTest {
   private final List<ModelGateway> runningGateways = new ArrayList<>();
   private boolean isFirstGenerationStale;
 
+  /** Whether the next gateway's table never gets the records that it lacks. */
+  private boolean isRebuildEndless;
+
   /** Whether the gateways' bundles and proofs of freshness get no answer. */
   private volatile boolean isLogStalled;
 
@@ -87,6 +90,23 @@ class WriterElectionTest {
     long generation = new ModelGateway().election.getWriter().get().generation();
 
     assertThat(generation).isEqualTo(2);
+  }
+
+  /** Bug 1158. */
+  @Test
+  void aStandbyThatRebuildsItsTableFollowsTheNextWriter() throws Exception {
+    ModelGateway first = new ModelGateway();
+    first.waitForGeneration(1);
+    isRebuildEndless = true;
+    ModelGateway rebuilding = new ModelGateway();
+    isRebuildEndless = false;
+    rebuilding.waitForGeneration(1);
+
+    first.stopGateway();
+    Thread.sleep(Duration.ofSeconds(1));
+    new ModelGateway().waitForGeneration(2);
+
+    rebuilding.waitForGeneration(2);
   }
 
   /** Bug 339. */
@@ -340,9 +360,13 @@ class WriterElectionTest {
     ModelProcess process = new ModelProcess(log, table, new Random(1));
     process.hasExactSequences = true;
     AtomicBoolean isStale = new AtomicBoolean(isFirstGenerationStale);
+    boolean hasEndlessRebuild = isRebuildEndless;
     return Reflection.newProxy(
         LogAccess.class,
         (_, method, arguments) -> {
+          if (hasEndlessRebuild && method.getName().equals("readEntry")) {
+            return stalledCall;
+          }
           if (method.getName().equals("getNextSequences") && isStale.getAndSet(false)) {
             return CompletableFuture.completedFuture(List.of(0L));
           }
