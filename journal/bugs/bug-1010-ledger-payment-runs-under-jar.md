@@ -20,4 +20,6 @@ A program that starts after an upgrade is bound to the new application, and so i
 
 **Tests.** `GatewayInstructionTest.aJarDoesNotExecuteAnSdkPaymentThatItsUpgradeHasOvertaken` was expected to fail, and passes unchanged. `BundleApplicationTest` covers retries, two jars and the activation, and `ApplicationReplayTest` retroactive upgrades.
 
+On real processes, the tester's script holds unchanged. Across a retroactive upgrade, the retry of a settled payment kept its outcome, an unsent ledger token was rejected, and both verifiers accepted a jar's receipt.
+
 **Cost.** 8 bytes in each bundle for a jar. After any change of the jar, SDK programs must connect again. Speed was not measured.

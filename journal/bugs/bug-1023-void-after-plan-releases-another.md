@@ -17,6 +17,6 @@ So programs need no change until a plan, and one encoding works under both versi
 **What remains.** A post that is repeated unchanged, after its reservation was dropped and repeated, is rejected with `unknown_reservation` and uses up its idempotency key. The caller must post the id and term of the new answer.
 
 **Tests.** `ReservationTermTest` replaces the expected failure in `SettlementApplicationTest`, whose test kit has no terms. It has the same history.
-The tester's script expected the unchanged post to settle. The adapted one checks that the unchanged void and post are rejected and move nothing, then sends them with the new ids, and expects the original balances.
+The tester's script expected the unchanged post to settle. The adapted one checks that the unchanged void and post are rejected and move nothing, then sends them with the new ids, and expects the original balances. It holds.
 
 **Cost.** 8 bytes for each pending reservation. A gateway that has not seen a reservation's block waits for one more commit before it answers. Speed was not measured.

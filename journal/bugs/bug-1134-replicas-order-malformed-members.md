@@ -8,4 +8,6 @@
 
 **Test.** `MemberRecordTest.fromVersionFiveNoRecordListsAMalformedOrSharedClientKey` failed before the fix. The members of several test fixtures shared one address or had random bytes as keys, and now have valid values.
 
+`ServerFuzzTest` commits such records to show that they stop no replica, and now does so under version 4.
+
 **Cost.** `tierlog-protocol` depends on Bouncy Castle, which the SDK and the replica already had. Speed was not measured.

@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -70,12 +71,17 @@ final class ServerCluster implements LiarEnvironment, AutoCloseable {
   private long nextSequence;
 
   ServerCluster(Path directory) throws IOException {
+    this(directory, ProtocolVersion.LATEST);
+  }
+
+  ServerCluster(Path directory, int protocolVersion) throws IOException {
     this.directory = directory;
     List<Member> members = new ArrayList<>();
     for (int member = 0; member <= LIAR; member++) {
       members.add(generateMember(member, 10));
     }
-    Genesis genesis = new Genesis("test", Hash.ZERO, 1, Parameters.derive(1, 2, 1), members);
+    Genesis genesis =
+        new Genesis("test", Hash.ZERO, 1, Parameters.derive(1, 2, 1), members, protocolVersion);
     GenesisFile.write(getConfig(0).genesisFile(), genesis);
     for (int member = 0; member <= LIAR; member++) {
       DataDirectory.format(getConfig(member).dataDirectory(), genesis, member);

@@ -30,6 +30,7 @@ import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.Replica;
@@ -127,8 +128,12 @@ class ServerFuzzTest {
     cluster.commitInstruction();
   }
 
+  /** Later versions refuse most of these records, but a log can hold them from before. */
   @Test
-  void malformedDescriptionInACommittedRecordStopsNoOtherReplica() throws Exception {
+  void malformedDescriptionInACommittedRecordStopsNoOtherReplica(@TempDir Path directory)
+      throws Exception {
+    cluster.close();
+    cluster = new ServerCluster(directory, ProtocolVersion.MEMBER_CHECKS - 1);
     Member observer = cluster.generateMember(NodeIds.listObserverIds(LIAR).getFirst(), 0);
     Member standby = cluster.generateMember(NodeIds.getStandbyId(LIAR), 0);
     for (int member : HONEST_MEMBERS) {

@@ -61,7 +61,7 @@ final class AccountRules {
     if (Balances.findRow(state, key) != null) {
       return Outcome.ACCOUNT_EXISTS;
     }
-    boolean hasShares = context.getProtocolVersion() >= ProtocolVersion.RESERVATION_TERMS;
+    boolean hasShares = context.getProtocolVersion() >= ProtocolVersion.LEDGER_SHARES;
     int charge = hasShares && isPageEmpty(state, key) ? NEW_PAGE_CHARGE : 1;
     long shareKey = LedgerTables.FIRST_MEMBER_TOTAL_KEY + signer;
     long ownCount = state.getLong(LedgerTables.TOTALS, shareKey, 0);

@@ -10,7 +10,8 @@ import org.zinnia.tierlog.runtime.BuiltInContext;
  * replica's heap. See journal/bugs/bug-1133-ledger-totals.md.
  *
  * @param key its key in {@link LedgerTables#TOTALS}
- * @param maxCount the limit before protocol version 5. From then on it is half of that.
+ * @param maxCount the limit before {@link ProtocolVersion#LEDGER_SHARES}. From then on it is half
+ *     of that.
  */
 record LedgerTotal(long key, int maxCount) {
   /** Includes those that have been closed since, whose rows stay. */
@@ -24,7 +25,7 @@ record LedgerTotal(long key, int maxCount) {
    */
   boolean hasCapacity(BuiltInContext context, int memberCount, long ownCount, int addedCount) {
     long total = context.getState().getLong(LedgerTables.TOTALS, key, 0) + addedCount;
-    if (context.getProtocolVersion() < ProtocolVersion.RESERVATION_TERMS) {
+    if (context.getProtocolVersion() < ProtocolVersion.LEDGER_SHARES) {
       return total <= maxCount;
     }
     int limit = maxCount / 2;

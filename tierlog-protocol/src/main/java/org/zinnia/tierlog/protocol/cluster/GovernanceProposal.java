@@ -235,7 +235,7 @@ public record GovernanceProposal(
                 next.observers().listGoverned().stream())
             .toList());
     listDescriptions().forEach(member -> member.verifyPossession(epoch.getCrypto().bls()));
-    if (current.version() >= ProtocolVersion.RESERVATION_TERMS) {
+    if (current.version() >= ProtocolVersion.MEMBER_CHECKS) {
       Ed25519Scheme scheme = epoch.getCrypto().ed25519();
       MemberChecks.checkChanges(current, next, scheme);
       listDescriptions().forEach(member -> MemberChecks.checkDescription(member, scheme));

@@ -14,8 +14,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 
 /**
- * What founders and signers check of new and changed members, and replicas too from protocol
- * version 5. Earlier records may hold such values.
+ * What founders and signers check of new and changed members, and replicas too from {@link
+ * ProtocolVersion#MEMBER_CHECKS}. Earlier records may hold such values.
  */
 public final class MemberChecks {
   private MemberChecks() {}

@@ -79,7 +79,7 @@ public record MemberRecord(int member, long logTimeMs, Action action, int keyInd
     try {
       var _ = configuration.applyMemberRecord(this, logTimeMs);
       Member description = findDescription();
-      if (description != null && configuration.version() >= ProtocolVersion.RESERVATION_TERMS) {
+      if (description != null && configuration.version() >= ProtocolVersion.MEMBER_CHECKS) {
         MemberChecks.checkDescription(description, epoch.getCrypto().ed25519());
       }
       return null;

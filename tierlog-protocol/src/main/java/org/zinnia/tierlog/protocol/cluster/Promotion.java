@@ -59,7 +59,7 @@ public record Promotion(int member, long logTimeMs, Nonce nonce, Bytes signature
   /** A time in the future would extend the lifetime, which bounds how far behind a learner is. */
   public boolean isPremature(Epoch epoch, long timestampMs) {
     return logTimeMs > timestampMs
-        && epoch.getConfiguration().version() >= ProtocolVersion.RESERVATION_TERMS;
+        && epoch.getConfiguration().version() >= ProtocolVersion.PROMOTION_TIMES;
   }
 
   @Override

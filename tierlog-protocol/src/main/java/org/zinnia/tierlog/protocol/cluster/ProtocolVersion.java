@@ -70,6 +70,15 @@ public final class ProtocolVersion {
   /** From this version on, a lane that has lost a quorum of its disks ends the epoch. */
   public static final int LOST_QUORUMS = 5;
 
+  /** From this version on, each member has an equal share of the ledger's totals. */
+  public static final int LEDGER_SHARES = 5;
+
+  /** From this version on, replicas refuse a record that fails the {@link MemberChecks}. */
+  public static final int MEMBER_CHECKS = 5;
+
+  /** From this version on, no block holds a {@link Promotion} with a later time than its own. */
+  public static final int PROMOTION_TIMES = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 
