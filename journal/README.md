@@ -23,6 +23,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Deleting history](retention.md)
 - [A member's own feed](member-feeds.md)
 - [The redesign on many machines](many-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Other entries
 
