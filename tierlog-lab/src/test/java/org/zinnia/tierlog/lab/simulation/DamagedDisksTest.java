@@ -445,7 +445,9 @@ class DamagedDisksTest {
   }
 
   private PeerMessage forgeMessage(PeerMessage message) {
-    if (!(message instanceof PeerMessage.Sync(SyncMessage answer))) {
+    // Forged events would be reported, and the invariants take this member for an honest one.
+    if (!(message instanceof PeerMessage.Sync(SyncMessage answer))
+        || answer instanceof SyncMessage.Events) {
       return message;
     }
     boolean hasOutcomes = hasOutcomes(message);

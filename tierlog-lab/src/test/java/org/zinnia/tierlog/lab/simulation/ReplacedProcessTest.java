@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -24,10 +25,12 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -216,6 +219,8 @@ class ReplacedProcessTest {
     restartOnEmptyDisks(emptied);
     operators.submitPlan(operators.signPlan(cluster.getMachines().subList(0, 4)));
     emptied.forEach(this::waitUntilActive);
+    // Otherwise it would hold the plan's boundary, and rightly commit that later.
+    waitUntil(() -> survivor.getStatus().epoch() == 1);
     Runnable heal = replaceHost(survivor, getMachine(4));
     getMachine(4).killProcess();
     restartOnEmptyDisks(emptied);
@@ -334,6 +339,32 @@ class ReplacedProcessTest {
     commitBlocks(8);
     assertThat(earlier.getFenceCount()).isOne();
     assertThat(replacement.getFenceCount()).isZero();
+  }
+
+  /** The plan names the replacement, and never reaches the process that it replaces. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 1176: a process that a plan has replaced votes until the other's nonce is proposed",
+      withExceptions = AssertionError.class)
+  void aProcessThatAPlanHasReplacedSignsNothingInItsTerm() {
+    startCluster(7, 3);
+    Machine earlier = getMachine(3);
+    Machine replacement = getMachine(7);
+    Runnable heal = Fixtures.partition(cluster, List.of(earlier));
+    silencedMachine = replacement;
+    restartOnEmptyDisks(Fixtures.getMachines(cluster, 7, 1, 2, 4));
+    List<Machine> reporters = Fixtures.getMachines(cluster, 0, 1, 2, 7, 4, 5, 6);
+    RecoveryCertificate plan = new SimulatedOperators(cluster).signPlan(reporters);
+    reporters.forEach(machine -> machine.submitRecoveryPlan(plan));
+    heal.run();
+    List<VoteStatement> earlierVotes = recordVotes(earlier, 0);
+    List<VoteStatement> replacementVotes = recordVotes(replacement, 0);
+
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + STALL_MS);
+
+    Checks.checkState(!replacementVotes.isEmpty(), "the replacement has not voted");
+    assertThat(earlierVotes).noneMatch(replacementVotes::contains);
   }
 
   /** Returns a growing list of the votes of {@code voter} from {@code firstHeight} on. */
