@@ -45,8 +45,8 @@ final class EventFiles implements EventStore {
 
   private @Nullable EventScan scan;
 
-  /** The files in a catalog that {@link #checkFiles} has not found. */
-  private final Set<FilePart> absentParts = new HashSet<>();
+  /** The files in a catalog that the last scan has not found. */
+  private volatile Set<FilePart> absentParts = Set.of();
 
   private final Deque<FilePart> uncheckedParts = new ArrayDeque<>();
 
@@ -150,7 +150,10 @@ final class EventFiles implements EventStore {
       }
       long byteCount = scan.isComplete() ? 0 : scan.runStep();
       if (scan.isComplete()) {
-        coverage.finishScan(scan.getFoundBatches());
+        synchronized (this) {
+          absentParts = scan.getAbsentParts();
+          coverage.finishScan(scan.getFoundBatches());
+        }
         scan = null;
       }
       return byteCount;
@@ -181,9 +184,7 @@ final class EventFiles implements EventStore {
         isPresent = disk.hasFile(part.getName());
       }
       uncheckedParts.removeFirst();
-      if (isPresent) {
-        absentParts.remove(part);
-      } else if (isListed(part) && absentParts.add(part)) {
+      if (!isPresent && !absentParts.contains(part) && isListed(part)) {
         coverage.requestScan();
       }
     }
@@ -193,14 +194,17 @@ final class EventFiles implements EventStore {
   private synchronized void forgetReplacedFiles() {
     Gaps gaps = getGaps();
     if (!absentParts.isEmpty() && !gaps.isScanDue() && gaps.ranges().isEmpty()) {
+      // Execution may have written a file of the same name since.
+      Set<FilePart> replaced = new HashSet<>(absentParts);
+      FilePart.listParts(disk).forEach(replaced::remove);
       deleteFiles(
           Arrays.stream(catalog.getHeights())
-              .filter(height -> absentParts.contains(new FilePart(EventFile.FILE_NAME, height)))
+              .filter(height -> replaced.contains(new FilePart(EventFile.FILE_NAME, height)))
               .toArray());
       copies.deleteFiles(
-          group -> absentParts.contains(new FilePart(EventCopies.FILE_NAME, group.fileNumber())));
+          group -> replaced.contains(new FilePart(EventCopies.FILE_NAME, group.fileNumber())));
       disk.syncDirectory();
-      absentParts.clear();
+      absentParts = Set.of();
     }
   }
 

@@ -1,8 +1,10 @@
 package org.zinnia.tierlog.storage;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 
@@ -19,6 +21,7 @@ final class EventScan {
    */
   private final Map<Integer, Long> endBatches = new HashMap<>();
 
+  private final Set<FilePart> absentParts = new HashSet<>();
   private int stepCount;
 
   EventScan(Disk disk, long[] heights, EventCopies copies) {
@@ -32,6 +35,10 @@ final class EventScan {
     return stepCount == heights.length + copyGroups.size();
   }
 
+  Set<FilePart> getAbsentParts() {
+    return absentParts;
+  }
+
   EventCoverage.BatchSet getFoundBatches() {
     return found;
   }
@@ -42,11 +49,17 @@ final class EventScan {
    */
   long runStep() {
     long byteCount;
+    FilePart part;
     if (stepCount < heights.length) {
-      byteCount = scanFile(new EventFile(disk, heights[heights.length - 1 - stepCount]));
+      part = new FilePart(EventFile.FILE_NAME, heights[heights.length - 1 - stepCount]);
+      byteCount = scanFile(new EventFile(disk, part));
     } else {
       EventCopies.Group group = copyGroups.get(stepCount - heights.length);
       byteCount = scanSection(group.member(), copies.findSection(group), Long.MAX_VALUE);
+      part = new FilePart(EventCopies.FILE_NAME, group.fileNumber());
+    }
+    if (byteCount == 0 && !disk.hasFile(part.getName())) {
+      absentParts.add(part);
     }
     stepCount++;
     return byteCount;

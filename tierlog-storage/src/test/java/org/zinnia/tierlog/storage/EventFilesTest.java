@@ -116,4 +116,43 @@ class EventFilesTest {
 
     assertThat(listUnavailableHeights()).isNotEmpty().allMatch(height -> height < 20);
   }
+
+  @Test
+  void keepsAFileThatReturnsBeforeTheScan() {
+    executeBlocks(0, LAST_HEIGHT);
+    String name = disk.listFiles().getFirst();
+    disk.renameFile(name, "moved");
+    store.checkFiles();
+    assertThat(store.getGaps().isScanDue()).isTrue();
+
+    disk.renameFile("moved", name);
+    finishScan();
+    store.checkFiles();
+
+    assertThat(listUnavailableHeights()).isEmpty();
+  }
+
+  @Test
+  void forgetsADeletedFileOnceItsBatchesAreRestored() {
+    executeBlocks(0, LAST_HEIGHT);
+    disk.deleteFile(disk.listFiles().getFirst());
+    store.checkFiles();
+    finishScan();
+    assertThat(store.getGaps().ranges()).isNotEmpty();
+
+    store.restoreBatches(leaves.stream().flatMap(List::stream).toList());
+    store.checkFiles();
+    store = new EventFiles(disk);
+    store.checkFiles();
+
+    assertThat(store.getGaps().isScanDue()).isFalse();
+    assertThat(store.getGaps().ranges()).isEmpty();
+    assertThat(listUnavailableHeights()).isEmpty();
+  }
+
+  private void finishScan() {
+    while (store.getGaps().isScanDue()) {
+      store.scanNextFile();
+    }
+  }
 }
