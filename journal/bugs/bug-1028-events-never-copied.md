@@ -16,7 +16,10 @@ and `HistoryExecutor` recomputes what no peer supplies. A failed read, an absent
 | Read all files at each start instead of storing the coverage | Rejected on paper: a year has about 100,000 archived files |
 | Recompute each span once for each loss | Failed in `computesEventsAgainThatEveryReplicaHasLost`: damage above the stored snapshot was never reached. A span is now repeated until its snapshot has passed the loss |
 
+The first version let the check of the files decide which were gone. It could then delete a file that had returned, and scanned once for each file of a lost archive. The scan now decides.
+
 **Tests.** `LostBlockTest.keepsEventsAboveALostBlockWhenEveryDiskIsReplaced` was expected to fail, and passes unchanged. `EventRepairTest` was written after the fix. It covers damage, forged answers, deleted files and a loss on every replica.
+`disk_replacement_loses_events.py` holds unchanged.
 
 **Cost.** Not measured. Each snapshot writes one more small file, the scrub also reads the events, and each new horizon reads its base snapshot once more.
 The first start on a directory of 0.4.0 reads all event files, and `/readyz` fails until that ends. The opening waits for about 64 MiB of them.

@@ -9,3 +9,5 @@ in a field, then creating the application of an old configuration changes the li
 **Fix.** Each state machine loads the jar in a class loader of its own, which separates static fields too. The replica keeps each jar's bytes instead of its factory.
 
 **Test.** `ApplicationReplayTest.executingOldBlocksDoesNotChangeTheSettingsOfNewOnes`.
+
+A later run on real processes used such a jar, changed its setting twice, and then wiped two disks in turn. Both installed a snapshot and became ready, without a divergence.

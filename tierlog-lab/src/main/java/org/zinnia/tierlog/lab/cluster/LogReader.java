@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.client.EvidenceFile;
-import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -14,7 +13,6 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
-import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
 
 /** Reads a replica's committed log from its own disk, whether or not the replica is running. */
@@ -74,13 +72,6 @@ public final class LogReader {
                         span.baseHeight() > prefixHeight && span.endHeight() > span.baseHeight())
                 .map(span -> new BlockRange(store, span.baseHeight() + 1, span.endHeight())))
         .toList();
-  }
-
-  /** Returns the first index above the replica's horizon. */
-  public static long readFirstIndex(LabDirectory lab, int member) throws IOException {
-    Horizon horizon =
-        SegmentStore.findHorizon(new FileDisk(lab.getReplica(member).findDataDirectory()));
-    return horizon == null ? 0 : horizon.base().summary().logSize();
   }
 
   /** Returns each piece of evidence that a block below the first gap records, in log order. */
