@@ -218,7 +218,10 @@ public record Configuration(
         proposal.parameters(),
         next,
         Objects.requireNonNullElse(proposal.application(), application),
-        observers.applyProposal(proposal));
+        observers.applyProposal(
+            proposal,
+            /* refillsBuckets= */ version >= ProtocolVersion.RECORD_LIMIT_REFILL
+                && proposal.parameters().epochDurationMs() != parameters.epochDurationMs()));
   }
 
   /**

@@ -95,8 +95,10 @@ public record ObserverRegistry(
   /**
    * Also removes a member's observer whose certificate the proposal lists. A member could otherwise
    * void any proposal by authorising an observer with one of its certificates.
+   *
+   * @param refillsBuckets whether the interval changes, in whose units {@link #refilledAtMs} counts
    */
-  ObserverRegistry applyProposal(GovernanceProposal proposal) {
+  ObserverRegistry applyProposal(GovernanceProposal proposal, boolean refillsBuckets) {
     Map<Integer, Member> next = new HashMap<>(descriptions);
     Set<Bytes> certificates = new HashSet<>();
     proposal.listDescriptions().forEach(member -> certificates.add(member.tlsCertificate()));
@@ -117,7 +119,7 @@ public record ObserverRegistry(
 
     Set<Integer> nextSwitched = new HashSet<>(switchedMembers);
     nextSwitched.removeIf(member -> !next.containsKey(NodeIds.getStandbyId(member)));
-    return new ObserverRegistry(next, nextSwitched, refilledAtMs);
+    return new ObserverRegistry(next, nextSwitched, refillsBuckets ? Map.of() : refilledAtMs);
   }
 
   /** Returns the descriptions that governance has approved, in the order of their ids. */

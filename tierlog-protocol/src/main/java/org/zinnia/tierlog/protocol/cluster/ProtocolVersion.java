@@ -79,6 +79,9 @@ public final class ProtocolVersion {
   /** From this version on, no block holds a {@link Promotion} with a later time than its own. */
   public static final int PROMOTION_TIMES = 5;
 
+  /** From this version on, a new epoch duration refills the limits of {@link MemberRecord}s. */
+  public static final int RECORD_LIMIT_REFILL = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

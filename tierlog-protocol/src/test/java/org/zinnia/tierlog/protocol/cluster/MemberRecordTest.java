@@ -156,6 +156,24 @@ class MemberRecordTest {
         .contains("limit of site switches");
   }
 
+  /** Bug 1124: a switch under the old duration counted as six under the new one. */
+  @Test
+  void aShorterEpochDurationDoesNotUseUpTheLimitOfSwitches() {
+    applyRecords(signRecord(0, SWITCH));
+
+    applyChange(
+        signProposal(
+            new GovernanceProposal(
+                epoch.getConfiguration().number() + 1,
+                Limits.MAX_COUNTER,
+                List.of(),
+                List.of(),
+                1,
+                epoch.getParameters().withEpochDurationMs(DAY_MS / 24))));
+
+    assertThat(signRecord(0, SWITCH).findTimeFault(epoch, timeMs)).isNull();
+  }
+
   @Test
   void noMemberRecordVoidsASignedProposal() {
     GovernanceRecord record =
@@ -233,6 +251,10 @@ class MemberRecordTest {
                 1,
                 epoch.getParameters())
             .withObserverChanges(List.of(observers));
+    return signProposal(proposal);
+  }
+
+  private GovernanceRecord signProposal(GovernanceProposal proposal) {
     Bytes message = proposal.createMessage(epoch.getClusterId());
     return GovernanceRecord.assemble(
         epoch,
