@@ -19,7 +19,10 @@ import org.zinnia.tierlog.protocol.cluster.Address;
  */
 public final class MonitoringServer implements AutoCloseable {
   private static final String MAX_CONNECTIONS = "64";
-  private static final String MAX_TRANSFER_S = "10";
+  private static final String MAX_REQUEST_S = "10";
+
+  /** Includes the handler's time, so it exceeds any {@link HealthChecks#computeCommitTimeoutMs}. */
+  private static final String MAX_RESPONSE_S = "75";
 
   private final HTTPServer server;
   private final DurationHistograms histograms;
@@ -29,8 +32,8 @@ public final class MonitoringServer implements AutoCloseable {
   public MonitoringServer(Address address, int member, Path dataDirectory) throws IOException {
     // The JDK's HTTP server takes its bounds only from system properties.
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", MAX_CONNECTIONS);
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MAX_TRANSFER_S);
-    System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", MAX_TRANSFER_S);
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", MAX_REQUEST_S);
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxRspTime", MAX_RESPONSE_S);
     PrometheusRegistry registry = new PrometheusRegistry();
     histograms = new DurationHistograms(registry);
     ReplicaMetrics.registerMetrics(registry, () -> replica, member, dataDirectory);

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -145,11 +146,11 @@ class MonitoringServerTest {
   }
 
   /** Bug 1085. The proxy of the ready {@code replica} has a block interval of 6 s. */
-  private static void assertCommitTimeoutFollowsBlockInterval(MonitoredReplica replica)
-      throws Exception {
+  private void assertCommitTimeoutFollowsBlockInterval(MonitoredReplica replica) throws Exception {
     Parameters parameters =
         new Parameters(100, 50, 6000, 1000, 13_000, 13_000, 5, 8 << 20, 86_400_000, "", null);
     List<Duration> timeouts = new ArrayList<>();
+    AtomicReference<Duration> commitDelay = new AtomicReference<>(Duration.ZERO);
     AtomicBoolean isDiskHung = new AtomicBoolean();
     MonitoredReplica proxy =
         (MonitoredReplica)
@@ -161,7 +162,10 @@ class MonitoringServerTest {
                       case "getParameters" -> parameters;
                       case "probeDisk" ->
                           isDiskHung.get() ? new CompletableFuture<Void>() : replica.probeDisk();
-                      case "commitFreshNonce" -> timeouts.add((Duration) arguments[0]);
+                      case "commitFreshNonce" -> {
+                        Thread.sleep(commitDelay.get());
+                        yield timeouts.add((Duration) arguments[0]);
+                      }
                       default -> method.invoke(replica, arguments);
                     });
 
@@ -170,6 +174,12 @@ class MonitoringServerTest {
         () -> HealthChecks.confirmReadiness(proxy, /* needsHistory= */ true).isEmpty());
 
     assertThat(timeouts.getLast()).isGreaterThan(Duration.ofSeconds(4 * 6));
+
+    // Bug 1125: the HTTP server closed the connection after 10 s.
+    commitDelay.set(Duration.ofSeconds(2 * 6));
+    monitoring.setReplica(proxy);
+    assertThat(fetchPage("/readyz")).isEqualTo("200 ok\n");
+    monitoring.setReplica(replica);
 
     // Bug 1050: the replica's own status reports a hung disk only after 8 s.
     isDiskHung.set(true);
