@@ -1,6 +1,9 @@
 package org.zinnia.tierlog.runtime;
 
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.BlockContext;
+import org.zinnia.tierlog.application.Table;
 
 /**
  * What the built-in ledger sees of an instruction's environment. A jar cannot see this interface.
@@ -10,4 +13,7 @@ public interface BuiltInContext extends BlockContext {
 
   /** Returns the term of the instruction's bundle, which is the one in which it got its index. */
   long getTerm();
+
+  /** Returns a row's value without a copy. It is valid until the next write. */
+  @Nullable ByteBuffer viewValue(Table table, byte[] key);
 }

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.runtime;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +96,12 @@ final class TransactionContext implements BuiltInContext, State {
   public byte @Nullable [] getValue(Table table, byte[] key) {
     checkAccess(table);
     return state.getValue(table, key);
+  }
+
+  @Override
+  public @Nullable ByteBuffer viewValue(Table table, byte[] key) {
+    checkAccess(table);
+    return state.viewValue(table, key);
   }
 
   @Override

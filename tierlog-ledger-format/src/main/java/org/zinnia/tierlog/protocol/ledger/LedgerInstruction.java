@@ -1,5 +1,12 @@
 package org.zinnia.tierlog.protocol.ledger;
 
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAccount;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAmount;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipCurrency;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipExpiry;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipLegs;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipReservationId;
+
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -10,7 +17,6 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -56,30 +62,39 @@ public sealed interface LedgerInstruction extends Encodable {
   static @Nullable LedgerInstruction tryParse(Bytes instruction) {
     int prefixLength = PREFIX.getLength();
     if (instruction.getLength() <= prefixLength
-        || !instruction.slice(0, prefixLength).equals(PREFIX)) {
+        || !instruction.slice(0, prefixLength).equals(PREFIX)
+        || !hasValidFields(instruction.asByteBuffer().position(prefixLength))) {
       return null;
     }
     Decoder in = new Decoder(instruction);
     in.skipBytes(prefixLength);
-    try {
-      return switch (in.readByte()) {
-        case OpenAccount.KIND -> new OpenAccount(AccountId.decode(in), CurrencyCode.decode(in));
-        case CloseAccount.KIND -> new CloseAccount(AccountId.decode(in));
-        case Fund.KIND -> new Fund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
-        case Defund.KIND ->
-            new Defund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
-        case LinkedTransfers.KIND -> new LinkedTransfers(in.readLong(), Leg.decodeList(in));
-        case Reserve.KIND -> new Reserve(in.readLong(), Leg.decodeList(in));
-        case PostReservation.KIND ->
-            new PostReservation(
-                in.readLong(), Leg.decodeList(in), parseTerm(instruction, in.getOffset()));
-        case VoidReservation.KIND ->
-            new VoidReservation(in.readLong(), parseTerm(instruction, in.getOffset()));
-        default -> null;
-      };
-    } catch (DecodeException | IllegalArgumentException _) {
-      return null;
-    }
+    return switch (in.readByte()) {
+      case OpenAccount.KIND -> new OpenAccount(AccountId.decode(in), CurrencyCode.decode(in));
+      case CloseAccount.KIND -> new CloseAccount(AccountId.decode(in));
+      case Fund.KIND -> new Fund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
+      case Defund.KIND -> new Defund(AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
+      case LinkedTransfers.KIND -> new LinkedTransfers(in.readLong(), Leg.decodeList(in));
+      case Reserve.KIND -> new Reserve(in.readLong(), Leg.decodeList(in));
+      case PostReservation.KIND ->
+          new PostReservation(
+              in.readLong(), Leg.decodeList(in), parseTerm(instruction, in.getOffset()));
+      case VoidReservation.KIND ->
+          new VoidReservation(in.readLong(), parseTerm(instruction, in.getOffset()));
+      default -> null;
+    };
+  }
+
+  private static boolean hasValidFields(ByteBuffer in) {
+    return switch (in.get()) {
+      case OpenAccount.KIND -> skipAccount(in) && skipCurrency(in);
+      case CloseAccount.KIND -> skipAccount(in);
+      case Fund.KIND, Defund.KIND -> skipAccount(in) && skipAmount(in) && skipCurrency(in);
+      case LinkedTransfers.KIND -> skipExpiry(in) && skipLegs(in, Leg.MAX_COUNT);
+      case Reserve.KIND -> skipExpiry(in) && skipLegs(in, Reserve.MAX_PAYING_MEMBER_COUNT);
+      case PostReservation.KIND -> skipReservationId(in) && skipLegs(in, Leg.MAX_COUNT);
+      case VoidReservation.KIND -> skipReservationId(in);
+      default -> false;
+    };
   }
 
   /** Names the account rows of an encoded instruction, without decoding or validating it. */
@@ -222,13 +237,15 @@ public sealed interface LedgerInstruction extends Encodable {
    */
   record Reserve(long expiresAtMs, List<Leg> legs) implements LedgerInstruction {
     private static final int KIND = 5;
+    private static final int MAX_PAYING_MEMBER_COUNT = 2;
 
     public Reserve {
       Checks.checkRange("expiresAtMs", expiresAtMs, 0, Transfer.NO_EXPIRY);
       legs = Leg.copyList(legs);
       BitSet payingMembers = new BitSet();
       legs.forEach(leg -> payingMembers.set(leg.payer().member()));
-      Checks.checkRange("number of paying members", payingMembers.cardinality(), 1, 2);
+      Checks.checkRange(
+          "number of paying members", payingMembers.cardinality(), 1, MAX_PAYING_MEMBER_COUNT);
     }
 
     @Override

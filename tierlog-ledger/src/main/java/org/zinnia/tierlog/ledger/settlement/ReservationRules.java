@@ -7,6 +7,7 @@ import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
+import org.zinnia.tierlog.protocol.ledger.EncodedReservation;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Leg;
@@ -71,16 +72,18 @@ final class ReservationRules {
   }
 
   Outcome postReservation(
-      BlockContext context, int signer, LedgerInstruction.PostReservation post) {
+      BuiltInContext context, int signer, LedgerInstruction.PostReservation post) {
     State state = context.getState();
-    Reservation reservation = findReservation(state, post.reservationId(), post.term());
-    if (reservation == null) {
+    EncodedReservation row = findRow(context, post.reservationId(), post.term());
+    if (row == null) {
       return Outcome.UNKNOWN_RESERVATION;
     }
-    if (!isParty(reservation, signer)) {
+    if (!row.involvesMember(signer)) {
       return Outcome.NOT_PARTY;
     }
-    if (!reservation.legs().equals(post.legs())) {
+    Reservation reservation =
+        row.getLegCount() == post.legs().size() ? row.decodeReservation() : null;
+    if (reservation == null || !reservation.legs().equals(post.legs())) {
       return Outcome.RESERVATION_MISMATCH;
     }
     for (Leg leg : reservation.legs()) {
@@ -97,15 +100,16 @@ final class ReservationRules {
   }
 
   Outcome voidReservation(
-      BlockContext context, int signer, LedgerInstruction.VoidReservation voided) {
+      BuiltInContext context, int signer, LedgerInstruction.VoidReservation voided) {
     long id = voided.reservationId();
-    Reservation reservation = findReservation(context.getState(), id, voided.term());
-    if (reservation == null) {
+    EncodedReservation row = findRow(context, id, voided.term());
+    if (row == null) {
       return Outcome.UNKNOWN_RESERVATION;
     }
-    if (!isParty(reservation, signer)) {
+    if (!row.involvesMember(signer)) {
       return Outcome.NOT_PARTY;
     }
+    Reservation reservation = row.decodeReservation();
     releaseReservation(context.getState(), id, reservation);
     LedgerEvents.emitExecuted(context, reservation.legs());
     return Outcome.VOIDED;
@@ -137,11 +141,11 @@ final class ReservationRules {
   }
 
   /** A recovery plan may have given {@code id} to a reservation that the signer does not know. */
-  private static @Nullable Reservation findReservation(State state, long id, long term) {
-    Reservation reservation = findReservation(state, id);
-    return reservation == null || reservation.term() == null || reservation.term() == term
-        ? reservation
-        : null;
+  private static @Nullable EncodedReservation findRow(BuiltInContext context, long id, long term) {
+    ByteBuffer value =
+        context.viewValue(LedgerTables.RESERVATIONS, LedgerTables.createReservationKey(id));
+    EncodedReservation row = value == null ? null : new EncodedReservation(value);
+    return row != null && row.matchesTerm(term) ? row : null;
   }
 
   private static @Nullable Reservation findReservation(State state, long id) {
@@ -175,14 +179,5 @@ final class ReservationRules {
       legCount += leg.payer().member() == member ? 1 : 0;
     }
     return legCount;
-  }
-
-  private static boolean isParty(Reservation reservation, int member) {
-    for (Leg leg : reservation.legs()) {
-      if (leg.involvesMember(member)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -20,10 +20,12 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.runtime.testkit.ApplicationTester;
 
 /** Lanes charge a member for bytes, so instructions of one size must cost about the same. */
 class RejectionCostTest {
+  private static final Leg LEG = new Leg(new AccountId(0, 0), new AccountId(1, 0), 1, EUR);
   private static final int STRANGER = 2;
   private static final int INSTRUCTION_COUNT = 2000;
 
@@ -43,14 +45,8 @@ class RejectionCostTest {
 
   /** Allocated bytes stand for the work, since they hardly depend on the machine. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1046: a rejected void decodes the whole reservation, and nobody is charged",
-      withExceptions = AssertionError.class)
   void strangersVoidOfALargeReservationCostsAboutAsMuchAsAnUnknownOne() {
-    Leg leg = new Leg(new AccountId(0, 0), new AccountId(1, 0), 1, EUR);
-    Bytes reserve =
-        new LedgerInstruction.Reserve(Limits.MAX_COUNTER, Collections.nCopies(64, leg)).toBytes();
-    tester.executeBlock(1, List.of(new ApplicationTester.Submission(0, reserve)));
+    reserveManyLegs();
 
     long unknownBytes = measureVoids(1, Outcome.UNKNOWN_RESERVATION);
     long strangerBytes = measureVoids(0, Outcome.NOT_PARTY);
@@ -58,14 +54,60 @@ class RejectionCostTest {
     assertThat(strangerBytes).isLessThan(2 * unknownBytes);
   }
 
+  @Test
+  void shortPostOfALargeReservationCostsAboutAsMuchAsOfAnUnknownOne() {
+    reserveManyLegs();
+
+    long unknownBytes =
+        measureInstructions(
+            0,
+            new LedgerInstruction.PostReservation(1, List.of(LEG)).toBytes(),
+            Outcome.UNKNOWN_RESERVATION);
+    long mismatchBytes =
+        measureInstructions(
+            0,
+            new LedgerInstruction.PostReservation(0, List.of(LEG)).toBytes(),
+            Outcome.RESERVATION_MISMATCH);
+
+    assertThat(mismatchBytes).isLessThan(2 * unknownBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 1046: lanes charge a flood of short instructions for its bytes, and not for its execution",
+      withExceptions = AssertionError.class)
+  void shortInstructionsCostAboutAsMuchForEachByteAsPayments() {
+    Bytes payment =
+        new Transfer(LEG.payer(), LEG.payee(), Long.MAX_VALUE, Bytes.wrap(new byte[375])).toBytes();
+    Bytes shortInstruction = Bytes.wrap(new byte[1]);
+
+    long paymentBytes = measureInstructions(0, payment, Outcome.INSUFFICIENT_FUNDS);
+    long shortBytes = measureInstructions(0, shortInstruction, Outcome.MALFORMED);
+
+    assertThat(shortBytes / (Integer.BYTES + shortInstruction.getLength()))
+        .isLessThan(2 * paymentBytes / (Integer.BYTES + payment.getLength()));
+  }
+
+  private void reserveManyLegs() {
+    Bytes reserve =
+        new LedgerInstruction.Reserve(Limits.MAX_COUNTER, Collections.nCopies(64, LEG)).toBytes();
+    tester.executeBlock(1, List.of(new ApplicationTester.Submission(0, reserve)));
+  }
+
   private long measureVoids(long reservationId, Outcome expected) {
+    return measureInstructions(
+        STRANGER, new LedgerInstruction.VoidReservation(reservationId).toBytes(), expected);
+  }
+
+  private long measureInstructions(int member, Bytes instruction, Outcome expected) {
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    Bytes instruction = new LedgerInstruction.VoidReservation(reservationId).toBytes();
-    List<ApplicationTester.Submission> voids =
+    List<ApplicationTester.Submission> submissions =
         Collections.nCopies(
-            INSTRUCTION_COUNT, new ApplicationTester.Submission(STRANGER, instruction));
+            INSTRUCTION_COUNT, new ApplicationTester.Submission(member, instruction));
     long startBytes = threads.getTotalThreadAllocatedBytes();
-    Outcome outcome = Outcome.fromCode(tester.executeBlock(1, voids).outcomeCodes().getByte(0));
+    Outcome outcome =
+        Outcome.fromCode(tester.executeBlock(1, submissions).outcomeCodes().getByte(0));
     Checks.checkState(outcome == expected, "the outcome is %s, expected %s", outcome, expected);
     return threads.getTotalThreadAllocatedBytes() - startBytes;
   }

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.state;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
@@ -180,6 +181,15 @@ public final class RowPage {
     int row = countRowsBelow(slot);
     int offset = getValueOffset(row);
     return Arrays.copyOfRange(data, offset, offset + getValueLength(row));
+  }
+
+  /** Like {@link #getValue}, without a copy. The result is valid until the page changes. */
+  public @Nullable ByteBuffer viewValue(int slot) {
+    if (!hasRow(slot)) {
+      return null;
+    }
+    int row = countRowsBelow(slot);
+    return Bytes.wrap(data, getValueOffset(row), getValueLength(row)).asByteBuffer();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.runtime.state;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,13 @@ public final class MerkleState {
     table.checkKey(key);
     RowPage page = findPage(table, key);
     return page == null ? null : page.getValue(RowPage.getSlot(key));
+  }
+
+  /** Like {@link #getValue}, without a copy. The result is valid until the next write. */
+  public @Nullable ByteBuffer viewValue(Table table, byte[] key) {
+    table.checkKey(key);
+    RowPage page = findPage(table, key);
+    return page == null ? null : page.viewValue(RowPage.getSlot(key));
   }
 
   /** Sets the value of {@code key}, and returns the previous one. Null stands for no value. */
