@@ -18,6 +18,6 @@ A later process thus recognises the nonce in the boundary as its predecessor's, 
 
 **What remains.** The disk stays untrusted if it skips that boundary by a snapshot before it has learned of it. A quorum has then gone on without it.
 
-**Tests.** `ObserverTest.aBareQuorumResumesWithAStandbyThatHasRestartedDuringItsPromotion` was expected to fail. `aBackupOfAStandbyFromDuringItsPromotionCompletesNoQuorum` guards the other direction.
+**Tests.** `ObserverTest.aBareQuorumResumesWithAStandbyThatHasRestartedDuringItsPromotion` was expected to fail. `aBackupOfAStandbyFromDuringItsPromotionCompletesNoQuorum` guards the other direction. `standby_restart_during_switch_needs_plan.py` held on real processes, in one run.
 
 **Cost.** One record and one write of the mark for each start of an untrusted standby. A second standby process that catches up beside the same mark makes the first one's directory old.

@@ -17,6 +17,6 @@ Fencing only on a commit was rejected on paper. A certified block must be extend
 
 **What remains.** A bare quorum commits nothing while the stray runs. The live process is still fenced if the others certify the nonce without it, or if the stray runs on a clone of its machine, whose trusted disk sends a nonce to the lane at once.
 
-**Tests.** `ReplacedProcessTest.aBareQuorumGoesOnAfterAStrayProcessHasEnded` was expected to fail. Four of the eight cases of `aStrayProcessThatNoQuorumAdmitsLeavesTheLiveOneRunningAndTrusted` failed before the fix.
+**Tests.** `ReplacedProcessTest.aBareQuorumGoesOnAfterAStrayProcessHasEnded` was expected to fail. Four of the eight cases of `aStrayProcessThatNoQuorumAdmitsLeavesTheLiveOneRunningAndTrusted` failed before the fix. `ended_stray_process_stops_bare_quorum.py` held on real processes, in one run.
 
 **Cost.** A replaced process that is still connected exits one round trip later. A leader that proposes a nonce and then fails has its successor asked anew. Neither was measured.

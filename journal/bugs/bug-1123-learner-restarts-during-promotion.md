@@ -8,6 +8,6 @@ Fixed. **Found by** an independent model tester. The fix of bug 1026 introduced 
 
 **Fix.** That of [bug 1054](bug-1054-restarted-standby-untrusted.md): a boundary that promotes an earlier process of the directory confirms the disk.
 
-**Test.** `LearnerTest.aBareQuorumResumesWithALearnerThatHasRestartedDuringItsPromotion`, which was written after the fix.
+**Test.** `LearnerTest.aBareQuorumResumesWithALearnerThatHasRestartedDuringItsPromotion`, which was written after the fix. The tester's script held on real processes, in one run.
 
 **Cost.** None beyond that of bug 1054.

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -230,6 +231,20 @@ class SupersededDiskTest {
         .subList(memberCount - Quorums.getQuorum(memberCount), memberCount)
         .forEach(Machine::startProcess);
     cluster.getScheduler().runFor(cluster.getSpec().parameters().roundTripMs());
+    cluster.getMachines().getFirst().startProcess();
+
+    assertEveryLogHas(committed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1177: with more than f unnoticed rollbacks, only the grace protects saved blocks",
+      withExceptions = IllegalStateException.class)
+  void rolledBackMachinesKeepTheBlocksOfOneThatStartsThreeSecondsLate() {
+    Proposal committed = rollBackMachines(4, 2);
+
+    cluster.getMachines().subList(1, 4).forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
     cluster.getMachines().getFirst().startProcess();
 
     assertEveryLogHas(committed);
