@@ -1,6 +1,6 @@
 # Bug 260: a receipt took the outcome of another log's instruction
 
-**Closed in 0.4.0,** which never runs beside replicas of 0.2.0, so every plan starts a term. The expected failure is gone. What an earlier plan of 0.2.0 has left behind is a [limit](../../docs/reference/recovery.md#leases).
+**Closed in 0.4.0,** which never runs beside replicas of 0.2.0, so every plan starts a term. The expected failure is gone. What an earlier plan of 0.2.0 has left behind is now [bug 1140](bug-1140-clients-mix-logs-without-terms.md), which supersedes the last paragraphs here.
 
 **Found by** a model developer, who looked for the mistake of bug 221 elsewhere.
 

@@ -11,4 +11,4 @@ so anyone with the signatures could submit it to a replica that had just been em
 
 **Test.** `DiscardedLogTest.anUnusedPlanDoesNotPreventALaterRecovery`, which failed before.
 
-**Cost.** A lost replica that restarts during a plan may copy given-up blocks from a holder, and must then be emptied. It could already do so before the plan reached it.
+**Cost.** A lost replica that restarts during a plan may copy given-up blocks from a holder, and must then be emptied. It could already do so before the plan reached it. Since replicas need a lease to copy, it [no longer does](../limits-of-plans.md).

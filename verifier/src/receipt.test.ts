@@ -44,6 +44,12 @@ test("accepts a receipt from after site switches and the addition of an observer
   assert.equal(verifyReceipt(labGenesis, saved).index, saved.index);
 });
 
+test("accepts a receipt that is signed with keys that a recovery plan has carried", () => {
+  const labGenesis = readTestData("carried/genesis.json") as Genesis;
+  const saved = readReceipt(resolveTestData("carried/receipt.json"));
+  assert.equal(verifyReceipt(labGenesis, saved).outcome, "settled");
+});
+
 test("accepts a receipt of release 0.1.0", () => {
   const released = readReceipt(resolveTestData("released/receipt.json"));
   const releasedGenesis = readTestData("released/genesis.json") as Genesis;

@@ -9,7 +9,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import org.zinnia.tierlog.client.failover.ReplicaRanking;
 import org.zinnia.tierlog.protocol.api.GetStatusRequest;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
@@ -37,6 +36,7 @@ final class ClusterAccess {
   private final ReplicaConnections connections;
   private final ReplicaRanking ranking;
   private final FreshnessLease lease;
+  private final PrefixCheck prefixCheck = new PrefixCheck(this);
 
   /**
    * The highest certified log size that the client has seen. Written on the loop, read anywhere.
@@ -257,7 +257,8 @@ final class ClusterAccess {
 
   /** Verifies an encoded order certificate, and that it is no older than {@code minIndex}. */
   CompletableFuture<Checkpoint> verifyOrder(int replica, ByteString field, long minIndex) {
-    return verifyOrder(replica, field, minIndex, Checkpoint::height);
+    return verifySignatures(replica, field)
+        .thenCompose(order -> acceptIfOfLog(replica, order, minIndex, order.checkpoint().height()));
   }
 
   /**
@@ -265,11 +266,43 @@ final class ClusterAccess {
    * the checkpoint, whose own height would make each read wait for a later state than the last one.
    */
   CompletableFuture<Checkpoint> verifyStateOrder(int replica, ByteString field, long minIndex) {
-    return verifyOrder(replica, field, minIndex, Checkpoint::executedHeight);
+    return verifySignatures(replica, field)
+        .thenCompose(
+            order -> {
+              prefixCheck.checkSigners(order);
+              return acceptIfOfLog(replica, order, minIndex, order.checkpoint().executedHeight());
+            });
   }
 
-  private CompletableFuture<Checkpoint> verifyOrder(
-      int replica, ByteString field, long minIndex, ToLongFunction<Checkpoint> getShownHeight) {
+  /**
+   * Verifies a certificate that commits a nonce, which was drawn when {@code knownEpoch} was known.
+   */
+  CompletableFuture<Checkpoint> verifyFreshOrder(int replica, ByteString field, Epoch knownEpoch) {
+    return verifySignatures(replica, field)
+        .thenApply(
+            order -> {
+              Checkpoint checkpoint = order.checkpoint();
+              prefixCheck.checkSigners(order);
+              acceptOrder(order, 0, checkpoint.height());
+              prefixCheck.onFreshCommit(checkpoint);
+              getEpochs().onFreshCommit(checkpoint, knownEpoch);
+              return checkpoint;
+            });
+  }
+
+  private CompletableFuture<Checkpoint> acceptIfOfLog(
+      int replica, OrderCertificate verified, long minIndex, long shownHeight) {
+    return prefixCheck
+        .verifyLog(replica, verified)
+        .thenApply(
+            _ -> {
+              acceptOrder(verified, minIndex, shownHeight);
+              return verified.checkpoint();
+            });
+  }
+
+  /** Verifies only the signatures and the term of an encoded certificate, and raises no floor. */
+  CompletableFuture<OrderCertificate> verifySignatures(int replica, ByteString field) {
     return CompletableFuture.completedFuture(field)
         .thenApply(_ -> WireBytes.decodeField(field, OrderCertificate::decode))
         .thenCompose(
@@ -277,9 +310,8 @@ final class ClusterAccess {
                 fetchEpochs(replica, order)
                     .thenApply(
                         _ -> {
-                          Checkpoint checkpoint = verifier.verifyOrder(order);
-                          acceptOrder(order, minIndex, getShownHeight.applyAsLong(checkpoint));
-                          return checkpoint;
+                          verifier.verifyOrder(order);
+                          return order;
                         }));
   }
 
@@ -290,11 +322,16 @@ final class ClusterAccess {
         .thenCompose(
             saved ->
                 fetchEpochs(replica, saved.order())
-                    .thenApply(
+                    .thenCompose(
                         _ -> {
                           Receipt.Evidence evidence = verifier.verifySaved(saved);
-                          acceptOrder(saved.order(), minIndex, evidence.getCheckpoint().height());
-                          return evidence;
+                          prefixCheck.checkSigners(saved.order());
+                          return acceptIfOfLog(
+                                  replica,
+                                  saved.order(),
+                                  minIndex,
+                                  evidence.getCheckpoint().height())
+                              .thenApply(_ -> evidence);
                         }));
   }
 

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
@@ -54,6 +55,7 @@ public final class FreshEpochFetcher {
     if (!BoundaryFetcher.fetchLatest(epochs)) {
       return Optional.empty();
     }
+    Epoch knownEpoch = epochs.getLatestEpoch();
     Nonce nonce = Nonce.draw(new SecureRandom());
     long blockTimeoutMs = epochs.getLatestEpoch().getParameters().blockTimeoutMs();
     long startMs = ClusterAccess.getNowMs();
@@ -70,7 +72,7 @@ public final class FreshEpochFetcher {
                     .stream()
                     .limit(callCount)
                     .<Callable<Checkpoint>>map(
-                        address -> () -> proveFreshness(epochs, address, nonce))
+                        address -> () -> proveFreshness(epochs, address, nonce, knownEpoch))
                     .toList()));
       } catch (ExecutionException e) {
         LOGGER.log(System.Logger.Level.DEBUG, "no proof of freshness: " + e.getCause());
@@ -87,7 +89,8 @@ public final class FreshEpochFetcher {
     return Optional.empty();
   }
 
-  private static Checkpoint proveFreshness(EpochChain epochs, Address address, Nonce nonce) {
+  private static Checkpoint proveFreshness(
+      EpochChain epochs, Address address, Nonce nonce, Epoch knownEpoch) {
     ManagedChannel channel = BoundaryFetcher.openChannel(address, _ -> true);
     try {
       ProveFreshnessResponse response =
@@ -104,9 +107,11 @@ public final class FreshEpochFetcher {
       InvalidProofException.checkProof(
           epoch <= epochs.getLatestEpoch().getNumber()
               && order.verify(epochs.getEpoch(epoch))
+              && epochs.hasCurrentSigners(order)
               && order.certificate().getView().getTerm() == epochs.getLatestTerm(),
           "the certificate of epoch %d is not of the log of the known boundaries",
           epoch);
+      epochs.onFreshCommit(order.checkpoint(), knownEpoch);
       return order.checkpoint();
     } finally {
       channel.shutdownNow();

@@ -80,6 +80,14 @@ public final class Receipt {
             || (epochs.getMixedEpoch() < 0 && orders.stream().allMatch(epochs::isOfSameLog)),
         "a recovery plan has discarded the instruction or the outcome at index %d",
         getIndex());
+    // The two logs of a plan of release 0.2.0 have one term.
+    InvalidProofException.checkProof(
+        getProof()
+            .runProof()
+            .computeRootAfterBlock()
+            .equals(execution.blockProof().current().verifyChain().logRoot()),
+        "the instruction and the block at index %d are of different logs",
+        getIndex());
     List<OrderCertificate> boundaries =
         epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
     return new Receipt(

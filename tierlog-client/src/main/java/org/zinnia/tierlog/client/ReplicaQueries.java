@@ -24,13 +24,13 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
-import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
 import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -101,22 +101,26 @@ final class ReplicaQueries {
    */
   Function<Attempt, CompletableFuture<Checkpoint>> createFreshnessQuery() {
     Nonce nonce = Nonce.draw(NONCE_SOURCE);
-    return attempt -> proveFreshness(attempt.withMinIndex(0), nonce);
+    Epoch knownEpoch = cluster.getEpochs().getLatestEpoch();
+    return attempt -> proveFreshness(attempt.withMinIndex(0), nonce, knownEpoch);
   }
 
-  private CompletableFuture<Checkpoint> proveFreshness(Attempt attempt, Nonce nonce) {
-    return callCertified(
-        attempt,
-        LogGrpc.getProveFreshnessMethod(),
-        ProveFreshnessRequest.newBuilder().setNonce(WireBytes.encodeField(nonce)).build(),
-        ProveFreshnessResponse::getOrderCertificate,
-        (response, checkpoint) -> {
-          WireBytes.decodeField(response.getProof(), FreshnessProof::decode)
-              .verify(
-                  nonce,
-                  WireBytes.decodeField(response.getOrderCertificate(), OrderCertificate::decode));
-          return checkpoint;
-        });
+  private CompletableFuture<Checkpoint> proveFreshness(
+      Attempt attempt, Nonce nonce, Epoch knownEpoch) {
+    return callReplica(
+            attempt,
+            LogGrpc.getProveFreshnessMethod(),
+            ProveFreshnessRequest.newBuilder().setNonce(WireBytes.encodeField(nonce)).build())
+        .thenCompose(
+            response -> {
+              WireBytes.decodeField(response.getProof(), FreshnessProof::decode)
+                  .verify(
+                      nonce,
+                      WireBytes.decodeField(
+                          response.getOrderCertificate(), OrderCertificate::decode));
+              return cluster.verifyFreshOrder(
+                  attempt.replica(), response.getOrderCertificate(), knownEpoch);
+            });
   }
 
   /**

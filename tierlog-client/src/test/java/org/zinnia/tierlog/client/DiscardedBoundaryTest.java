@@ -39,6 +39,22 @@ class DiscardedBoundaryTest extends ClientTestBase {
     assertThat(fetchBoundaries(RESUMED)).hasSize(1);
   }
 
+  /** Bug 221: only a committed nonce tells the resumed replicas from ones that lag. */
+  @Test
+  void theResumedLogsBoundariesWinAfterAPlanWithoutTerms() throws Exception {
+    restartWithVersion(2);
+    FakeLog backup = cluster.copyLog();
+    endEpochs(1);
+    cluster.stopLog();
+    cluster.restoreLog(backup, 1);
+    assertThat(fetchBoundaries(HOLDER)).hasSize(1);
+
+    assertThat(FreshEpochFetcher.fetchCurrent(context.getEpochs())).isTrue();
+
+    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(fetchBoundaries(HOLDER)).isEqualTo(cluster.getLog().getBoundaries());
+  }
+
   @Test
   void aLaterPlanWinsThatHasKeptWhatAnEarlierOneDiscarded() {
     FakeLog earlyBackup = cluster.copyLog();

@@ -78,6 +78,24 @@ class DiscardedReceiptTest extends ClientTestBase {
     }
   }
 
+  /** Bug 260: a plan of 0.2.0 starts no term. */
+  @Test
+  void aFileWithTheOutcomeOfAnotherLogOfTheSameTermIsInvalid() throws Exception {
+    FakeLog backup = cluster.copyLog();
+    cluster.setOutcome(Outcome.SETTLED);
+    Receipt dropped = client.proveOutcome(saveText(client, "dropped")).join();
+    cluster.restoreLog(backup, 0);
+    cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
+    client = connectFifoClient();
+    ReceiptFile forged =
+        replaceOutcome(client.proveOutcome(saveText(client, "unpaid")).join(), dropped);
+
+    assertThatThrownBy(
+            () ->
+                new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged))
+        .hasMessageContaining("different logs");
+  }
+
   private ReceiptFile replaceOutcome(Receipt receipt, Receipt outcomeSource) {
     ReceiptFile file = receipt.toFile();
     return new ReceiptFile(

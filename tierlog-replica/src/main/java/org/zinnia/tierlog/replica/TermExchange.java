@@ -183,6 +183,11 @@ final class TermExchange {
               start.source(), "the boundary of epoch " + epoch.getNumber() + " is invalid");
           return null;
         }
+        if (start.newBoundaries().isEmpty()
+            && epoch.getNumber() < epochs.getLatestEpoch().getNumber()
+            && !epochs.hasCurrentSigners(boundary)) {
+          return null;
+        }
         start.newBoundaries().add(boundary);
       }
       epoch = epoch.createNext(checkpoint);

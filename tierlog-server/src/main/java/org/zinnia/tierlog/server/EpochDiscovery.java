@@ -193,7 +193,7 @@ final class EpochDiscovery {
         BoundaryFetcher.drawPeers(latest.getConfiguration(), self, ThreadLocalRandom.current())) {
       BoundaryFetcher.fetchBoundaries(other, latest.getMember(peer).clientAddress());
     }
-    if (other.getLatestTerm() <= latest.getTerm().number()) {
+    if (other.getLatestTerm() <= latest.getTerm().number() || !epochs.acceptsBranch(other)) {
       return;
     }
     for (OrderCertificate boundary : epochs.getBoundaries(latest.getNumber())) {

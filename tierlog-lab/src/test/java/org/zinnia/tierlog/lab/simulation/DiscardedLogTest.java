@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
@@ -27,7 +28,9 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -416,6 +419,66 @@ class DiscardedLogTest {
                 .checkpoint()
                 .height())
         .isEqualTo(plan.statement().getHeight() + 1);
+  }
+
+  /** The restarted process has no plan, and no quorum of witnesses either. */
+  @ParameterizedTest(name = "usesSnapshots={0}")
+  @ValueSource(booleans = {false, true})
+  void aLostReplicaThatRestartsDuringAPlanCopiesNoGivenUpBlock(boolean usesSnapshots) {
+    startCluster(createLiarHooks(), usesSnapshots);
+    Runnable healPartition = restoreBackups(0);
+    RecoveryCertificate plan = operators.signPlan(getHonestMachines(), Limits.MAX_COUNTER);
+    getHonestMachines().forEach(machine -> machine.submitRecoveryPlan(plan));
+    cluster.getScheduler().runFor(1000);
+    Machine restarted = getHonestMachines().getLast();
+
+    RepairCluster.restartProcess(restarted);
+    healPartition.run();
+    cluster.getScheduler().runFor(25_000);
+
+    assertThat(restarted.getLog().getCommittedHeight())
+        .isLessThanOrEqualTo(plan.statement().getHeight());
+    assertLogIsComplete(restarted);
+  }
+
+  /**
+   * Bug 1141. The restored replicas stand for a thief with four retired keys, and for two liars,
+   * which can still reach member 3.
+   */
+  @Test
+  void aTermOfRetiredKeysMisleadsNoReplicaAndNoClientThatKnowsTheirSuccessors() {
+    startCluster(ServerHooks.NONE, false);
+    List<Machine> thieves = getHonestMachines();
+    waitUntil(() -> getSurvivor().getLog().getCommittedHeight() >= 20);
+    thieves.forEach(Machine::backUpDisk);
+    for (int member : List.of(0, 1, 2, 4)) {
+      operators.changeMembers(
+          List.of(
+              new MemberChange(member, SimulatedKeys.createMember(cluster.getSpec(), member, 1))));
+      cluster.getScheduler().runFor(10_000);
+    }
+    EpochChain known = readEpochs(getSurvivor());
+    assertThat(known.getLatestEpoch().getConfiguration().number()).isEqualTo(4);
+    EpochChain client = EpochChain.createReplaceable(cluster.getEpoch(0));
+    client.adoptIfLater(known);
+    Runnable healPartition = Fixtures.partition(cluster, List.of(getSurvivor()));
+    thieves.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(2000);
+    thieves.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
+    submitPlan(operators.signPlan(thieves));
+
+    healPartition.run();
+    client.adoptIfLater(readEpochs(thieves.getFirst()));
+
+    assertThatNoException().isThrownBy(() -> cluster.getScheduler().runFor(20_000));
+    assertThat(client.getLatestTerm()).isZero();
+  }
+
+  private EpochChain readEpochs(Machine machine) {
+    EpochChain epochs = new EpochChain(cluster.getEpoch(0));
+    epochs.addVerifiedBoundaries(machine.getLog().getBoundaries());
+    return epochs;
   }
 
   /** Bug 472: the survivor returned before the plan was submitted, and a liar has kept the plan. */

@@ -8,12 +8,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 
@@ -142,6 +144,25 @@ class LogTimeTest {
 
     assertThat(leader.getStatus().checkpoint().timestampMs())
         .isBetween(wrongTimeMs, wrongTimeMs + 5000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1144: no plan can lower the log's time",
+      withExceptions = AssertionError.class)
+  void aPlanCorrectsAWrongTimeThatAQuorumHasBootedWith() {
+    machines.forEach(Machine::killProcess);
+    setAllSkewsMs(HOUR_MS);
+    machines.forEach(Machine::startProcess);
+    runFor(20_000);
+    setAllSkewsMs(0);
+    machines.forEach(Machine::copyMark);
+    machines.forEach(Machine::startProcess);
+
+    Checks.checkState(new SimulatedOperators(cluster).recoverTopLayer(), "no plan was needed");
+
+    assertThat(leader.getStatus().checkpoint().timestampMs())
+        .isLessThan(getTrueTimeMs() + MAX_DRIFT_MS);
   }
 
   /** Bug 114: a pause that the monotonic clocks do not count looks like a wrong step. */

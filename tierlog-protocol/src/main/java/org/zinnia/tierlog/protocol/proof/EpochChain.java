@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -16,7 +17,11 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.Term;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
 /**
@@ -38,6 +43,10 @@ public final class EpochChain {
 
   private final List<Consumer<Configuration>> listeners = new CopyOnWriteArrayList<>();
   private final boolean isReplaceable;
+
+  /** Those that {@link #onFreshCommit} has disproved. Guarded by {@code this}. */
+  private final List<Checkpoint> disprovedBoundaries = new ArrayList<>();
+
   private volatile State state;
 
   /** The boundaries that {@link #addBoundary} refuses. Guarded by {@code this}. */
@@ -292,14 +301,74 @@ public final class EpochChain {
 
   /**
    * Replaces the boundaries by those of {@code other} if these are of one log, and lead to a later
-   * term, or to a later epoch of the same term.
+   * term, or to a later epoch of the same term. They must not branch off with retired keys alone.
    */
   public synchronized void adoptIfLater(EpochChain other) {
     Checks.checkState(isReplaceable, "the epoch chain is not replaceable");
     State offered = other.state;
     if (offered.mixedEpoch() < 0
-        && EPOCH_ORDER.compare(offered.epochs().getLast(), getLatestEpoch()) > 0) {
+        && EPOCH_ORDER.compare(offered.epochs().getLast(), getLatestEpoch()) > 0
+        && disprovedBoundaries.stream().noneMatch(other::hasBoundary)
+        && acceptsBranch(other)) {
       setState(offered);
+    }
+  }
+
+  /**
+   * Returns whether {@code other} extends this chain, or leaves it with {@link #hasCurrentSigners}.
+   */
+  public boolean acceptsBranch(EpochChain other) {
+    Epoch latest = getLatestEpoch();
+    return other.hasBoundary(latest.getStartCheckpoint())
+        || other.state.boundaries().stream()
+            .limit(latest.getNumber())
+            .filter(boundary -> !hasBoundary(boundary.checkpoint()))
+            .findFirst()
+            .map(this::hasCurrentSigners)
+            .orElse(true);
+  }
+
+  /**
+   * Returns whether more than f signers of a verified certificate, of a known epoch, still have the
+   * key that they used. Otherwise a thief of retired keys may have made it.
+   */
+  public boolean hasCurrentSigners(OrderCertificate order) {
+    EpochChain known = copy();
+    Configuration latest = known.getLatestEpoch().getConfiguration();
+    Epoch epoch = known.getEpoch(order.checkpoint().epoch());
+    if (epoch.getConfiguration().number() == latest.number()) {
+      return true;
+    }
+    ValidatorSet validators = epoch.getValidators();
+    return validators.getMembers().stream()
+            .filter(
+                member ->
+                    validators.hasSigned(member, order.certificate()) && latest.isActive(member))
+            .filter(
+                member ->
+                    Stream.of(
+                            latest.findSite(member), latest.findSite(NodeIds.getStandbyId(member)))
+                        .anyMatch(
+                            site ->
+                                site != null
+                                    && site.voteKey().equals(epoch.getMember(member).voteKey())))
+            .count()
+        > Quorums.getFaultTolerance(validators.getSize());
+  }
+
+  /**
+   * Reports a verified checkpoint that commits a nonce, which was drawn when the chain had {@code
+   * knownEpoch}. If its epoch is earlier, that epoch has not ended, and its known boundary is of a
+   * log that a plan without a term has discarded.
+   */
+  public synchronized void onFreshCommit(Checkpoint fresh, Epoch knownEpoch) {
+    if (isReplaceable
+        && fresh.epoch() < knownEpoch.getNumber()
+        && getLatestTerm() == 0
+        && hasBoundary(knownEpoch.getStartCheckpoint())
+        && getEpoch(fresh.epoch()).getConfiguration().version() < ProtocolVersion.PLAN_TERMS) {
+      disprovedBoundaries.add(getEpoch(fresh.epoch() + 1).getStartCheckpoint());
+      setState(copyUntil(fresh.epoch()).state);
     }
   }
 

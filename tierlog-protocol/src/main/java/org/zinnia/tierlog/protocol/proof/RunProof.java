@@ -30,6 +30,14 @@ public record RunProof(Run run, MerkleProof runPath, MerkleProof blockPath) impl
     verifyBlock(runPath.computeRoot(run.computeLeafHash()), blockPath, checkpoint);
   }
 
+  /** Returns the root that the log had when the run's block was its last. */
+  public Hash computeRootAfterBlock() {
+    return blockPath
+        .getPreviousAccumulator()
+        .appendLeaf(runPath.computeRoot(run.computeLeafHash()))
+        .computeRoot();
+  }
+
   static void verifyBlock(Hash blockRoot, MerkleProof blockPath, Checkpoint checkpoint) {
     InvalidProofException.checkProof(
         blockPath.computeRoot(blockRoot).equals(checkpoint.logRoot()),

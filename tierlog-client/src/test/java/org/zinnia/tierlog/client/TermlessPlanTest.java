@@ -1,0 +1,81 @@
+package org.zinnia.tierlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+
+/**
+ * Bug 1140: a plan of release 0.2.0 has left two logs, and the client's replica shows the old one.
+ */
+class TermlessPlanTest extends ClientTestBase {
+  private Receipt dropped;
+  private Receipt unpaid;
+
+  @ParameterizedTest(name = "isUpgraded={0}")
+  @ValueSource(booleans = {false, true})
+  void aClientTakesNoOutcomeAndNoEntryFromTheDiscardedLog(boolean isUpgraded) throws Exception {
+    FakeLog discarded = saveInBothLogs();
+    if (isUpgraded) {
+      cluster.activateNextVersion();
+    }
+    TierlogClient client = connectFifoClient();
+    getOwnReplica().log = discarded;
+
+    assertThat(client.getOutcome(0).join()).isEqualTo(Outcome.INSUFFICIENT_FUNDS);
+    assertThat(getTexts(connectFifoClient().readRange(0, 1).join().entries()))
+        .containsExactly("unpaid");
+  }
+
+  @Test
+  void aDiscardedReceiptDoesNotGetTheOutcomeOfAnotherInstruction() throws Exception {
+    saveInBothLogs();
+
+    assertThatThrownBy(() -> connectFifoClient().proveOutcome(dropped).join())
+        .hasMessageContaining("different logs");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1140: a released receipt has nothing that ties its outcome proof to its log",
+      withExceptions = AssertionError.class)
+  void aFileWithOnlyTheOutcomeProofOfTheDiscardedLogIsInvalid() throws Exception {
+    saveInBothLogs();
+    ReceiptFile file = unpaid.toFile();
+    ExecutionProof settled = dropped.toFile().execution();
+    ReceiptFile forged =
+        new ReceiptFile(
+            file.clusterId(),
+            file.id(),
+            file.index(),
+            file.instructionSha256(),
+            file.instructionProof(),
+            file.savedCheckpoint(),
+            file.epochBoundaries(),
+            new ExecutionProof(
+                Outcome.SETTLED, settled.outcomeProof(), file.execution().blockProof()));
+
+    assertThatThrownBy(
+        () -> new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged));
+  }
+
+  private FakeLog saveInBothLogs() throws Exception {
+    restartWithVersion(2);
+    FakeLog backup = cluster.copyLog();
+    FakeLog discarded = cluster.getLog();
+    TierlogClient client = connectFifoClient();
+    dropped = client.proveOutcome(saveText(client, "dropped")).join();
+    discarded.commitEmptyBlocks(20);
+    cluster.stopLog();
+    cluster.restoreLog(backup, 0);
+    cluster.advanceTime(60_000);
+    cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
+    client = connectFifoClient();
+    unpaid = client.proveOutcome(saveText(client, "unpaid")).join();
+    return discarded;
+  }
+}
