@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
@@ -53,6 +54,24 @@ class RecoveryPlanRequestTest {
     assertThat(caller.postPayment("key", 1).join().statusCode()).isEqualTo(201);
 
     assertUnavailable(caller.sendGet(path));
+  }
+
+  /** The plan falls between two reads of one request, which needs replicas of release 0.2.0. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1140: a plan of 0.2.0 starts no term that would fail the request",
+      withExceptions = AssertionError.class)
+  void returnsNoOutcomeFromAnotherLogOfTheSameTerm() {
+    var backup = fixture.cluster.copyLog();
+    caller.postPayment("key", 1).join();
+    fixture.cluster.runBeforeOutcomeReads(
+        () -> {
+          fixture.cluster.restoreLog(backup, 0);
+          fixture.cluster.setOutcome(Outcome.SETTLED);
+          fixture.cluster.commitBundle("1:0:0", "replacement");
+        });
+
+    assertThat(caller.sendGet("/v1/payments/key").body()).doesNotContain("settled");
   }
 
   /** Bug 288. */

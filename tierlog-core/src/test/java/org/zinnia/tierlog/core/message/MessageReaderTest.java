@@ -196,6 +196,8 @@ class MessageReaderTest {
           new PeerMessage.TermQuery(3),
           new PeerMessage.FreshnessQuery(new Nonce(1, 2)),
           new PeerMessage.PlanNotice(3),
+          new PeerMessage.ReleaseQuery(3),
+          new PeerMessage.ReleaseNotice(3),
           new PeerMessage.ClockQuery(1234),
           new PeerMessage.ClockReply(1234, 5678),
           new ReplyRequest(4),
