@@ -16,8 +16,7 @@ import org.zinnia.tierlog.lab.fault.FaultSelector;
  * What a fault cost, from 2 s before its start until 2 s before the next fault or the run's end.
  *
  * @param worstSecondP99Ms null if infinite
- * @param worstMemberWindowP99Ms until the fault ends, of the members that no fault had selected;
- *     null if infinite
+ * @param worstMemberWindowP99Ms of the members that no fault had selected; null if infinite
  * @param backlogS from the end of the fault to the last receipt that took over 2 s; null if an
  *     instruction got none
  * @param recoveredS from the start of the fault to the end of the last second with a p99 above 2 s
@@ -103,8 +102,7 @@ public record FaultImpact(
         fault.action(),
         fault.selector(),
         Double.isInfinite(worstMs) ? null : worstMs,
-        members.computeWorstWindowP99Ms(
-            startS, Math.ceilDiv(fault.endUs(), 1_000_000), faultyMembers),
+        members.computeWorstWindowP99Ms(startS, endS, faultyMembers),
         seconds.stream().anyMatch(second -> second.savedCount() < second.offeredCount())
             ? null
             : (backlogEndUs - fault.endUs()) / 1e6,

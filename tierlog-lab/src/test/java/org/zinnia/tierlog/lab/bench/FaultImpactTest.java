@@ -49,6 +49,20 @@ class FaultImpactTest {
   }
 
   @Test
+  void aMembersLateInstructionsAfterAFaultCount() {
+    MemberLatencies members = new MemberLatencies();
+    recordLatency(members.getHistogram(10, 3), 1000);
+    members.getHistogram(20, 3).recordOffer();
+
+    assertThat(
+            FaultImpact.computeImpacts(
+                List.of(createPause(10, 1)), List.of(), List.of(), members, Map.of()))
+        .singleElement()
+        .extracting(FaultImpact::worstMemberWindowP99Ms)
+        .isNull();
+  }
+
+  @Test
   void everyScenarioFileIsValid() throws IOException {
     try (Stream<Path> files = Files.list(Path.of("../scenarios"))) {
       assertThat(files)

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.lab.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -238,7 +238,8 @@ class SupersededDiskTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 1177: with more than f unnoticed rollbacks, only the grace protects saved blocks",
+      value =
+          "Bug 1177: with more than f unnoticed rollbacks, only the grace protects saved blocks",
       withExceptions = IllegalStateException.class)
   void rolledBackMachinesKeepTheBlocksOfOneThatStartsThreeSecondsLate() {
     Proposal committed = rollBackMachines(4, 2);
