@@ -128,12 +128,13 @@ final class HistorySync {
     return follower;
   }
 
-  /** Returns whether {@code envelope} answers this observer, and is from another that feeds it. */
+  /**
+   * Returns whether {@code envelope} is from an observer or a standby that may feed this replica.
+   */
   boolean isAnswerOfSource(Envelope envelope) {
     return envelope.message() instanceof PeerMessage.Sync
         && options
-            .listPreferredSources(
-                epochs.getLatestEpoch().getConfiguration(), identity.getLatestId())
+            .listFeedSources(epochs.getLatestEpoch().getConfiguration(), identity.getLatestId())
             .contains(envelope.sender());
   }
 

@@ -9,17 +9,20 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
+import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.Checks;
@@ -214,6 +217,36 @@ class ObserverTest {
 
     assertThat(standby.getStatus().isActive()).isFalse();
     assertThat(standby.createRecoveryReport().isDiskTrusted()).isFalse();
+  }
+
+  /** Bug 1183: only the demoted sites have the boundary's block. */
+  @Test
+  void standbysThatLearnOfTheirPromotionBeforeItsBlockCopyThatFromTheDemotedSites() {
+    List<Integer> siteIds = List.of(1000, 1001, 1002);
+    spec = ClusterSpec.create(4, 1, NetworkProfile.LOCAL).withObservers(siteIds);
+    startCluster();
+    cluster.getSite(3).killProcess();
+    List<Machine> standbys = siteIds.stream().map(cluster::getSite).toList();
+    // The interval after this record makes one boundary take all three switches.
+    cluster
+        .getSite(0)
+        .submitObserverChange(
+            PRIMARY, new ObserverChange(OBSERVER, SimulatedKeys.createMember(spec, OBSERVER, 0)));
+    waitUntil(() -> cluster.getLatestEpoch().getConfiguration().hasNode(OBSERVER));
+    cluster.getScheduler().runFor(1500);
+    standbys.forEach(Machine::requestPromotion);
+    cluster.getScheduler().runFor(100);
+    Runnable heal = Fixtures.partition(cluster, standbys);
+    waitUntil(() -> cluster.getVotingSite(PRIMARY).getSiteId() == SECONDARY);
+    assertThat(IntStream.range(0, 3).mapToObj(cluster::getVotingSite)).isEqualTo(standbys);
+    cluster.getScheduler().runFor(2000);
+
+    standbys.forEach(Machine::addBoundaries);
+    cluster.getScheduler().runFor(2000);
+    heal.run();
+
+    waitUntil(() -> standbys.stream().allMatch(standby -> standby.getStatus().isVoting()));
+    new ProgressResumes(cluster).waitUntilSaved();
   }
 
   @Test

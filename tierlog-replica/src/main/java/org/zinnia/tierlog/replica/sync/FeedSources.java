@@ -92,7 +92,7 @@ final class FeedSources {
     shuffled.sort(
         Comparator.comparing(voter -> !configuration.getMember(voter).region().equals(region)));
     voters = shuffled;
-    preferredSources = options.listPreferredSources(configuration, self);
+    preferredSources = options.listFeedSources(configuration, self);
   }
 
   private void selectSource() {

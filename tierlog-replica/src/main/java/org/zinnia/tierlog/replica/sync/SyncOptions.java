@@ -78,4 +78,14 @@ public record SyncOptions(
         sources.isEmpty() && owner != self ? List.of(NodeIds.getStandbyId(owner), owner) : sources;
     return nodes.stream().filter(node -> node != self && configuration.hasNode(node)).toList();
   }
+
+  /**
+   * Does the same for the end of the log. A site that still follows after its promotion asks the
+   * demoted one, since only the earlier voters may have the boundary's block.
+   */
+  public List<Integer> listFeedSources(Configuration configuration, int self) {
+    return !NodeIds.isObserver(self) && configuration.hasNode(NodeIds.getStandbyId(self))
+        ? List.of(NodeIds.getStandbyId(self))
+        : listPreferredSources(configuration, self);
+  }
 }

@@ -189,7 +189,8 @@ public final class Transport implements Network {
     if (members.isEmpty()) {
       return;
     }
-    if (NodeIds.isObserver(ownId) && message instanceof PeerMessage.Sync(SyncMessage.Request _)) {
+    if (message instanceof PeerMessage.Sync(SyncMessage.Request _)
+        && (NodeIds.isObserver(ownId) || members.contains(NodeIds.getStandbyId(ownId)))) {
       askedPeers.addAll(members);
       // The answer needs a bulk connection, which its sender does not dial.
       members.forEach(member -> openLink(member, TrafficClass.BULK));
