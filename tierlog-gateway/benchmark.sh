@@ -4,7 +4,8 @@
 #   JAVA_HOME=JDK tierlog-gateway/benchmark.sh MODE...    each MODE is sdk, grpc or http
 #
 # Each mode writes 2 GB to the temporary directory. WARM_UP_MODES="" measures a cold gateway.
-# USE_HSM=1 puts the gateway's key into SoftHSM2. PAYMENTS_PER_S sets another rate.
+# USE_HSM=1 puts the gateway's key into SoftHSM2. PAYMENTS_PER_S sets another rate,
+# and GATEWAY_CPUS other cores.
 # PAUSE_S pauses the gateway for that long, 18 s after each mode has started.
 set -euo pipefail
 cd "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/.."
@@ -49,7 +50,7 @@ trap stop_processes EXIT
   tierlog-gateway/src/test/java/org/zinnia/tierlog/gateway/GatewayBenchmark.java
 cp -a "$LAB/replicas/0/keys" "$WORK_DIRECTORY"
 [[ -z ${USE_HSM-} ]] || import_key_into_hsm >&2
-taskset --cpu-list 0-3 ./tierlog gateway --lab "$LAB" --member 0 --data "$WORK_DIRECTORY/gateway" \
+taskset --cpu-list "${GATEWAY_CPUS:-0-3}" ./tierlog gateway --lab "$LAB" --member 0 --data "$WORK_DIRECTORY/gateway" \
   --key "$KEY" --http "127.0.0.1:${PORTS[http]}" --grpc "127.0.0.1:${PORTS[grpc]}" &
 gateway_pid=$!
 curl -fs --retry 60 --retry-delay 1 --retry-all-errors "127.0.0.1:${PORTS[http]}/v1/status" >&2

@@ -5,7 +5,8 @@ CREATE TABLE feed_cursors (
   certificate text
 );
 
--- Only a line whose outcome is 'settled' has moved money. A null currency is the default one.
+-- Only a line whose outcome is 'settled' has moved money. A null currency is the default one,
+-- except in a line of kind 'close', whose account has the currency of its 'open' line.
 CREATE TABLE statement_lines (
   member integer NOT NULL REFERENCES feed_cursors,
   index bigint NOT NULL,

@@ -7,6 +7,8 @@ Fixed. **Found by** a review of the documented limits. If every replica had lost
 **Fix.** A record that no replica serves while the log commits becomes part of the `KeyGap`, after the same 15 s as a pruned one. `LostRanges` finds the next served record of the stream, which bounds the gap's indexes and dates.
 A loss may be an archive's outage, so it probes each range every 20 s. A writer then renews its generation and reads the records. Fingerprint and start records hold no key, and leave no gap.
 
+**A miss.** The model answers at once. On real processes the gateway first repeated the read ten times, for a minute each, and was not ready after 400 s. It now makes one such read in each attempt, so each lost range still delays the start by over a minute.
+
 **What remains.** Records are read again from the start of a range, so one that is restored only in its middle stays skipped. Served records between two lost blocks are skipped if no probe hits them. Both only refuse keys.
 
 **Cost.** While an archive is down, a gateway with a new table answers 410 for unknown keys instead of 503 for all. A table with a gap makes one look-up for each range every 20 s.

@@ -37,4 +37,5 @@ With three cores for the replicas and the load, and one for the gateway, a pause
 | 18,000/s | 68% | 5.3 s | 10 s | 0 |
 
 At 18,000/s the core was full throughout, and saved about 22,500/s against an extrapolated 26,500/s. So a backlog still costs up to 15% of the capacity, which was not traced, but it no longer feeds itself.
-No gateway could clear this one in 5 s, so there is no test that a fix would make pass. The docs state it as a rule for sizing.
+No gateway could clear this one in 5 s, so the docs state it as a rule for sizing.
+`BacklogTest` is expected to fail until the recovery takes only what queueing explains. It needs an idle machine, so CI skips it.

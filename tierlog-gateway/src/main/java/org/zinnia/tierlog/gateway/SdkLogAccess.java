@@ -37,8 +37,8 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   private static final Executor AFTER_RETRY_DELAY =
       CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
-  /** Each attempt has the SDK's read timeout and asks several replicas. */
-  private static final int MAX_READ_ATTEMPTS = 10;
+  /** No attempt starts later. Each has the SDK's read timeout and asks several replicas. */
+  private static final Duration READ_RETRY_PERIOD = Duration.ofSeconds(10);
 
   private static final int FIRST_READ_TIMEOUT_S = 3;
   private static final int SECOND_READ_TIMEOUT_S = 6;
@@ -117,7 +117,7 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
     return readUntilPresent(
         "instruction " + id,
         () -> client.lookUp(id).thenApply(receipt -> receipt.map(this::observeEntry)),
-        1);
+        System.nanoTime() + READ_RETRY_PERIOD.toNanos());
   }
 
   @Override
@@ -293,22 +293,23 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   private <T> CompletableFuture<T> readUntilPresent(
-      String subject, Supplier<CompletableFuture<Optional<T>>> read, int attempt) {
+      String subject, Supplier<CompletableFuture<Optional<T>>> read, long deadlineNs) {
     CompletableFuture<T> result =
         read.get()
             .thenApply(
                 answer ->
                     answer.orElseThrow(
                         () -> new IllegalStateException("no replica has returned " + subject)));
-    return attempt == MAX_READ_ATTEMPTS || isClosed
+    return isClosed
         ? result
         : result.exceptionallyComposeAsync(
             failure -> {
-              if (PrunedHistoryException.findIn(failure).isPresent()) {
+              if (PrunedHistoryException.findIn(failure).isPresent()
+                  || System.nanoTime() - deadlineNs >= 0) {
                 return CompletableFuture.failedFuture(failure);
               }
               LOGGER.log(Logger.Level.WARNING, "reading " + subject + " again: " + failure);
-              return readUntilPresent(subject, read, attempt + 1);
+              return readUntilPresent(subject, read, deadlineNs);
             },
             AFTER_RETRY_DELAY);
   }
