@@ -6,12 +6,12 @@ Independent model testers noted these without showing them twice. Unless a row s
 |---|---|
 | Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots or certified blocks |
 | Plans | Seen twice: a voter stayed at the lost block while a damaged source was paused. Voters do not learn `--ignore-observer`. A pruned follower needs `archive import` to be a source |
-| Plans and clients | A gateway must be restarted after a plan has shortened its streams. `submit --token-file` refuses a gap that a dropped run has left |
+| Plans and clients | `submit --token-file` refuses a gap that a dropped run has left |
 | Imports | Seen twice: an import that pruning overtakes exits with 1. A directory that was formatted with `--allow-absent-founders` may import nothing, and succeed. A symbolic link may evade the check of bug 1009 |
 | Archives | Restoring two diverged backups in turn may mix their index parts. `/readyz` misses the outage of an archive without segments |
-| Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. A gateway's `read` callers upload into the payments' quota |
+| Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. |
 | SDK | A failing HSM still holds a program's event loop |
-| Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries. In the PostgreSQL example, the `close` line of an account in another currency has none |
+| Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries |
 
 ## Gaps in the tests
 

@@ -15,8 +15,8 @@ stand, or the successor's disk has them. If the successor had to skip them, its 
 | Streams that rotate with the generation | It needs no record, but renewals wrap around within a few periods |
 | No start record when a writer succeeds itself | An old copy of its disk would then take an unordered key for the ordered one, which could be paid twice |
 
-**What remains.** A plan may discard a table's last record, and keep an earlier one that was still pending when the writer was killed. If that is pruned too, it counts as lost, since a rebuild drops the signed keys. This was read, and not run.
+A rebuild after a plan keeps the signed keys, since their start record shows whether they still count. It drops them only for a log with another fingerprint.
 
 **Cost.** A takeover or a renewal takes one more commit and one sync before the first payment, which was not measured. A gateway of 0.4.0 orders no start record, so it must not become the writer after one of this release.
 
-**Tests.** `PrunedKeysTest.losesNoKeyIfAStandbyIsKilledDuringItsTakeover` and `.aKilledWriterSuppliesItsPendingKeysAfterALaterWriterIsPrunedToo`. `PaymentWriterTest` pinned one record for a takeover, and now two.
+**Tests.** `PrunedKeysTest.losesNoKeyIfAStandbyIsKilledDuringItsTakeover` and `.aKilledWriterSuppliesItsPendingKeysAfterALaterWriterIsPrunedToo`, `.aRebuildAfterAPlanKeepsTheSignedKeys`. `PaymentWriterTest` pinned one record for a takeover, and now two.

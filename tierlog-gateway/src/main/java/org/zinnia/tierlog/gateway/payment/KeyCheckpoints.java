@@ -323,7 +323,7 @@ public final class KeyCheckpoints {
           file.readRows(_ -> {}).equals(readOrderedDigest(file)),
           "its content does not have the ordered digest");
       TableAnchor anchor = coverage.anchor().orElseThrow();
-      boolean hasFingerprint = LogFingerprint.isInLog(log, member, coverage);
+      boolean hasFingerprint = LogFingerprint.isInLog(log, member, coverage::getNextSequence);
       Checks.checkArgument(
           anchor.isDiscardedIn(log) || (hasFingerprint && TableCheck.isInLog(log, anchor)),
           "it is that of another log");

@@ -258,7 +258,7 @@ public final class KeyIndex {
         LOGGER.log(
             Logger.Level.WARNING, "rebuilding the key table, because the log does not bear it out");
         isUpToDate = false;
-        table.clearTable();
+        table.clearTable(LogFingerprint.isInLog(log, member, table::getNextSequence));
       }
       verifiedTerm = logTerm;
       createRecovery(new TreeMap<>(endSequences)).recoverKeys();

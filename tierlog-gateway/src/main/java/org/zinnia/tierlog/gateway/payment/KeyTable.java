@@ -54,8 +54,12 @@ public interface KeyTable {
   /** Removes the dated keys below {@code cutoffMs}, including those that are added later. */
   void raiseCutoff(long cutoffMs);
 
-  /** Makes the table equal to a new one. Its content stays on disk as a previous table. */
-  void clearTable();
+  /**
+   * Makes the table equal to a new one. Its content stays on disk as a previous table.
+   *
+   * @param keepsSignedKeys whether the table is of this log, if perhaps of an earlier term
+   */
+  void clearTable(boolean keepsSignedKeys);
 
   /** Returns the table of an earlier release, if that states which log it indexes. */
   Optional<LegacyTable> findLegacyTable();

@@ -38,15 +38,19 @@ final class LogFingerprint {
         .toList();
   }
 
-  /** Returns whether the log has all of the fingerprint that {@code table} has. It blocks. */
-  static boolean isInLog(LogAccess log, int member, TableSummary table) {
+  /**
+   * Returns whether the log has all of the fingerprint that a table with {@code tableSequences}
+   * has. It blocks.
+   */
+  static boolean isInLog(LogAccess log, int member, IntToLongFunction tableSequences) {
     log.refreshFloor().join();
     Map<Integer, Long> nextSequences = StreamSet.createReserved(member).fetchNextSequences(log);
     return listGroups().stream()
         .flatMapToInt(group -> IntStream.range(group, group + StreamSet.WRITABLE_STREAM_COUNT))
         .allMatch(
             stream ->
-                table.getNextSequence(stream) == 0 || nextSequences.getOrDefault(stream, 0L) > 0);
+                tableSequences.applyAsLong(stream) == 0
+                    || nextSequences.getOrDefault(stream, 0L) > 0);
   }
 
   /** Returns the first stream of each group between the writable one and the last one. */

@@ -91,8 +91,8 @@ final class MonitoredKeyTable implements KeyTable {
   }
 
   @Override
-  public void clearTable() {
-    runTimed(table::clearTable);
+  public void clearTable(boolean keepsSignedKeys) {
+    runTimed(() -> table.clearTable(keepsSignedKeys));
   }
 
   @Override

@@ -264,7 +264,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
 
   /** An existing previous table shows that this one is incomplete, and so is not replaced. */
   @Override
-  public void clearTable() {
+  public void clearTable(boolean keepsSignedKeys) {
     if (!Files.exists(directory.resolve(PREVIOUS_DIRECTORY))) {
       try (Checkpoint checkpoint = Checkpoint.create(database)) {
         checkpoint.createCheckpoint(directory.resolve(PREVIOUS_DIRECTORY).toString());
@@ -278,7 +278,9 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
     cutoffMs = 0;
     try (WriteBatch batch = new WriteBatch()) {
       batch.deleteRange(RowCodec.FIRST_ROW_KEY, RowCodec.SUMMARY_KEY);
-      signedKeys.removeAllBundles(batch);
+      if (!keepsSignedKeys) {
+        signedKeys.removeAllBundles(batch);
+      }
       writeWithSummary(batch);
     } catch (RocksDBException e) {
       throw TableDamage.reportFailure(directory, e);
@@ -383,7 +385,7 @@ public final class RocksKeyTable implements KeyTable, AutoCloseable {
               }
             });
     if (!isIntact) {
-      clearTable();
+      clearTable(/* keepsSignedKeys= */ true);
       throw new IOException("a checkpoint has changed while it was read");
     }
     gap = KeyGap.mergeTables(createSummary(), other);

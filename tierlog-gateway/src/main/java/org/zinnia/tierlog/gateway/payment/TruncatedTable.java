@@ -49,7 +49,7 @@ final class TruncatedTable {
     // The fingerprint is ordered with the first start record, so a plan may have discarded both.
     WriterStart firstStart = table.starts.get(0L);
     if ((firstStart == null || firstStart.isKeptIn(log))
-        && !LogFingerprint.isInLog(log, member, summary)) {
+        && !LogFingerprint.isInLog(log, member, summary::getNextSequence)) {
       return null;
     }
     WriterStart start =

@@ -109,7 +109,7 @@ final class MemoryKeyTable implements KeyTable {
   }
 
   @Override
-  public void clearTable() {
+  public void clearTable(boolean keepsSignedKeys) {
     applyUpdate(
         table -> {
           table.rowsByKey.clear();

@@ -270,6 +270,42 @@ class PrunedKeysTest {
     assertThat(restarted.savePayment("new")).isEqualTo(SAVED);
   }
 
+  /** Bug 1118. The two payments are on different streams. */
+  @Test
+  void aRebuildAfterAPlanKeepsTheSignedKeys() throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    var _ = killed.submitPayment("pending");
+    killed.resendBundles();
+    var _ = killed.delayResults();
+    int backupSize = log.entries.size();
+    assertThat(killed.savePayment("dropped")).isEqualTo(SAVED);
+    killed.close();
+    log.truncateLog(backupSize);
+    pruneLog();
+
+    PrunedModelProcess restarted = openProcess("a").takeOver();
+
+    assertThat(restarted.savePayment("pending")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(restarted.savePayment("dropped")).isEqualTo(SAVED);
+  }
+
+  /** Bug 1106. */
+  @Test
+  void signedKeysDoNotStandForTheRecordsOfAnotherLog() throws IOException {
+    try (PrunedModelProcess earlier =
+        new PrunedModelProcess(
+            new ModelLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
+      var _ = earlier.takeOver().submitPayment("pending");
+    }
+    assertThat(openProcess("b").takeOver().savePayment("paid")).isEqualTo(SAVED);
+    pruneLog();
+    PrunedModelProcess process = openProcess("a");
+
+    process.keys.updateTable(Duration.ZERO);
+
+    assertThat(process.takeOver().savePayment("paid")).isEqualTo(OUTCOME_UNKNOWN);
+  }
+
   /** Bug 1119. The second backup has a payment under the identifier of a discarded one. */
   @Test
   void aDiscardedTermDoesNotStandForTheRecordsOfALaterBackup() throws IOException {

@@ -203,7 +203,7 @@ class RocksKeyTableTest {
     try (RocksKeyTable table = openTable(STREAMS)) {
       assertThat(table.getAnchor()).hasValue(anchor);
       assertThat(table.getCutoffMs()).isEqualTo(500);
-      table.clearTable();
+      table.clearTable(/* keepsSignedKeys= */ false);
       assertThat(findRow(table, row)).isNull();
       assertThat(table.getAnchor()).isEmpty();
     }
