@@ -17,6 +17,9 @@ Checkpoints, and tables from before a recovery plan, get the same check.
 
 **What remains.** A table that only release 0.4.0 has written has no fingerprint. It equals the table of a gateway of this log that has been down since before the upgrade, whose keys must be kept.
 
+**A mistake.** The streams were first drawn from a `SecureRandom` in the seeded tests too. `FinalAnswersTest` then varied between runs, and once never ended: its last gateway can lose the election to a killed candidate's record, and did not try again. That happens in 6 of 400 seeds.
+The model now supplies the randomness, and that gateway tries twice.
+
 **Cost.** Eight records for each member, once.
 
 **Test.** `PrunedKeysTest.replaysNoKeyOfALogFromBeforeTheClusterWasFormattedAgain`, for a table and a checkpoint, with and without a plan. Its first form expected a takeover without the 15 s in which a gateway looks for the new log's keys.

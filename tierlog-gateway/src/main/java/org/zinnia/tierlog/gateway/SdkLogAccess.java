@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.gateway;
 
 import java.lang.System.Logger;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientBuilder;
 import org.zinnia.tierlog.client.ClientContext;
@@ -235,6 +237,11 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   public @Nullable CurrencyCode findDefaultCurrency() {
     String code = context.getEpochs().getLatestEpoch().getDefaultCurrency();
     return code == null ? null : CurrencyCode.parse(code);
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return new SecureRandom();
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.payment;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -73,6 +74,9 @@ public interface LogAccess {
    * Returns the ledger's default currency as of the latest answer, which never changes once set.
    */
   @Nullable CurrencyCode findDefaultCurrency();
+
+  /** Returns the source of the {@link LogFingerprint}, which a seeded test replaces. */
+  RandomGenerator getRandom();
 
   /** Returns the host's Unix time. */
   long getHostTimeMs();

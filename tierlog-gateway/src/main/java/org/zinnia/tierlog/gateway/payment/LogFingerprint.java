@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -15,12 +15,11 @@ import java.util.stream.IntStream;
  */
 final class LogFingerprint {
   private static final int STREAM_COUNT = 8;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private LogFingerprint() {}
 
   /** Returns the streams that still need a record, each in a group that has no other. */
-  static List<Integer> drawMissingStreams(IntToLongFunction nextSequences) {
+  static List<Integer> drawMissingStreams(IntToLongFunction nextSequences, RandomGenerator random) {
     List<Integer> unusedGroups = new ArrayList<>();
     int missingCount = STREAM_COUNT;
     for (int group : listGroups()) {
@@ -31,10 +30,10 @@ final class LogFingerprint {
         missingCount--;
       }
     }
-    Collections.shuffle(unusedGroups, RANDOM);
+    Collections.shuffle(unusedGroups, random);
     return unusedGroups.stream()
         .limit(Math.max(0, missingCount))
-        .map(group -> group + RANDOM.nextInt(StreamSet.WRITABLE_STREAM_COUNT))
+        .map(group -> group + random.nextInt(StreamSet.WRITABLE_STREAM_COUNT))
         .toList();
   }
 

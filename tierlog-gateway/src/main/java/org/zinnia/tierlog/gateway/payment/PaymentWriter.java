@@ -131,7 +131,7 @@ public final class PaymentWriter {
     // The start record revokes the signed keys of all predecessors, which this table now replaces.
     table.addSignedKeys(List.of());
     Map<Integer, Bytes> records = new LinkedHashMap<>();
-    for (int stream : LogFingerprint.drawMissingStreams(table::getNextSequence)) {
+    for (int stream : LogFingerprint.drawMissingStreams(table::getNextSequence, log.getRandom())) {
       records.put(stream, GatewayRecord.encodeFingerprint(log.estimateTimeMs()));
     }
     records.put(

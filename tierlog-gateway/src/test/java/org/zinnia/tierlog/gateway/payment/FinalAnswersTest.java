@@ -111,6 +111,12 @@ class FinalAnswersTest {
       ModelGateway last = gateways.getFirst();
       last.takeOver();
       runUntilIdle();
+      if (last.writer == null) {
+        // The record of a killed candidate has won, and an election would try again.
+        last.takeOver();
+        runUntilIdle();
+      }
+      assertThat(last.writer).as("the writer without faults").isNotNull();
       last.submitPayments(
           IntStream.range(0, keyCount).mapToObj(key -> createPayment(getKey(key), 1)).toList());
       runUntilIdle();

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -45,6 +46,9 @@ final class ModelLog {
   final List<LogEntry> entries = new ArrayList<>();
   long timeMs = 1_000_000;
   long term;
+
+  /** Draws the fingerprint. Another log of the same test needs another seed. */
+  final Random fingerprintRandom = new Random(1);
 
   /** The size to which a plan has truncated the log, by the term that it ended. */
   final NavigableMap<Long, Long> termEndIndexes = new TreeMap<>();

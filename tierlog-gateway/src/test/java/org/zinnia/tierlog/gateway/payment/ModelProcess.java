@@ -243,6 +243,11 @@ class ModelProcess implements LogAccess {
   }
 
   @Override
+  public Random getRandom() {
+    return log.fingerprintRandom;
+  }
+
+  @Override
   public long getHostTimeMs() {
     return log.timeMs + clockErrorMs;
   }

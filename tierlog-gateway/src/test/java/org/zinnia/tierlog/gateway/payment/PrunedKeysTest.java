@@ -204,7 +204,7 @@ class PrunedKeysTest {
       String dataName, String checkpointName, boolean hasPlan) throws IOException {
     try (PrunedModelProcess earlier =
         new PrunedModelProcess(
-            new ModelLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
+            createEarlierLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
       assertThat(earlier.takeOver().savePayment("unpaid")).isEqualTo(SAVED);
       earlier.writeCheckpoint();
     }
@@ -294,7 +294,7 @@ class PrunedKeysTest {
   void signedKeysDoNotStandForTheRecordsOfAnotherLog() throws IOException {
     try (PrunedModelProcess earlier =
         new PrunedModelProcess(
-            new ModelLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
+            createEarlierLog(), directory.resolve("data-a"), directory.resolve("checkpoints-a"))) {
       var _ = earlier.takeOver().submitPayment("pending");
     }
     assertThat(openProcess("b").takeOver().savePayment("paid")).isEqualTo(SAVED);
@@ -411,6 +411,12 @@ class PrunedKeysTest {
 
     assertThat(process.savePayment(Payments.createDatedKey(log.timeMs, 1)))
         .isEqualTo(expectedStatus);
+  }
+
+  private static ModelLog createEarlierLog() {
+    ModelLog earlier = new ModelLog();
+    earlier.fingerprintRandom.setSeed(2);
+    return earlier;
   }
 
   private PrunedModelProcess takeOverWithGap(String name) throws IOException {
