@@ -5,7 +5,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Subject | Lead |
 |---|---|
 | Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots or certified blocks |
-| Plans | Seen twice: a voter stayed at the lost block while a damaged source was paused. Voters do not learn `--ignore-observer`. A pruned follower needs `archive import` to be a source |
+| Plans | Voters do not learn `--ignore-observer`. A pruned follower needs `archive import` to be a source |
 | Plans and clients | `submit --token-file` refuses a gap that a dropped run has left |
 | Imports | Seen twice: an import that pruning overtakes exits with 1. A directory that was formatted with `--allow-absent-founders` may import nothing, and succeed. A symbolic link may evade the check of bug 1009 |
 | Archives | Restoring two diverged backups in turn may mix their index parts. `/readyz` misses the outage of an archive without segments |

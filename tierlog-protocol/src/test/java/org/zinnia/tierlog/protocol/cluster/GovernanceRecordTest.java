@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
@@ -214,6 +215,22 @@ class GovernanceRecordTest {
 
     assertThat(promoted.getValidators().getQuorum()).isEqualTo(6);
     assertThat(promoted.getCommittees().getFirst().contains(7)).isTrue();
+    assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1185: a promotion raises the number of replicas that must keep their keys",
+      withExceptions = AssertionError.class)
+  void aPromotionVoidsNoProposalThatRotatesTheLearnersKeys() {
+    Epoch admitted = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+    List<MemberChange> rotations =
+        IntStream.of(5, 6, 7).mapToObj(id -> new MemberChange(id, createMember(10 + id))).toList();
+    GovernanceProposal proposal = createProposal(admitted, rotations, List.of());
+    proposal.verify(admitted);
+
+    Epoch promoted = startNext(admitted, signPromotion(admitted, 7), List.of());
+
     assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
   }
 
