@@ -19,7 +19,7 @@ and `HistoryExecutor` recomputes what no peer supplies. A failed read, an absent
 The first version let the check of the files decide which were gone. It could then delete a file that had returned, and scanned once for each file of a lost archive. The scan now decides.
 
 **Tests.** `LostBlockTest.keepsEventsAboveALostBlockWhenEveryDiskIsReplaced` was expected to fail, and passes unchanged. `EventRepairTest` was written after the fix. It covers damage, forged answers, deleted files and a loss on every replica.
-`disk_replacement_loses_events.py` holds unchanged.
+`disk_replacement_loses_events.py` holds unchanged. In another run on real processes, one replica lost its archive and the other three then lost all event files in turn. Each became ready, and a feed of 378 lines was unchanged.
 
 **Cost.** Not measured. Each snapshot writes one more small file, the scrub also reads the events, and each new horizon reads its base snapshot once more.
 The first start on a directory of 0.4.0 reads all event files, and `/readyz` fails until that ends. The opening waits for about 64 MiB of them.

@@ -30,7 +30,7 @@ Fixed. **Found by** independent model testers, on 0.4.0.
 | A volume that was mounted between a failed read and the check of its presence made the file look deleted | The read is repeated after that check |
 
 **Tests.** `ArchiveOutageTest.opensAndAppendsWhileTheArchiveIsUnmounted` was expected to fail, and passes unchanged. `ArchiveTest` expected the constructor to throw, and now expects that of `checkSegmentsPresent`.
-`archive_outage_blocks_restart.py` and `hung_s3_archive_blocks_restart.py` hold unchanged.
+`archive_outage_blocks_restart.py` and `hung_s3_archive_blocks_restart.py` hold unchanged. With two local segments of 1 MiB, four replicas that were killed under load without their archive directories also resumed, and counted no block as missing.
 
 **Cost.** Not measured. With less than 1 GiB of local segments, up to one more snapshot for each segment. A read of an absent archived file takes one more request.
 

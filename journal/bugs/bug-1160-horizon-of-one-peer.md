@@ -13,6 +13,6 @@ Fixed. **Found by** a review of the documented limits.
 | Require the period by the replica's own wall clock | Rejected on paper: the log's time follows the replicas' clocks, so its own is usually ahead too |
 | Only the rule of more than `f` peers | Rejected on paper: after the import of a single archive, only one replica has a horizon |
 
-**Test.** `RetentionTest.aNewDiskSkipsNothingThatOnlyOnePeerHasPruned` failed before the fix.
+**Test.** `RetentionTest.aNewDiskSkipsNothingThatOnlyOnePeerHasPruned` failed before the fix. `recovered_archive_has_invalid_horizon.py`, which needs the second rule, holds; it was adapted to pass `--give-up-from-index 0`.
 
 **Cost.** A round may ask each peer twice; not measured. A replica waits while too few peers answer.
