@@ -22,9 +22,9 @@ import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
  * Keeps a block that ends the process, as by exhausting the heap, from doing so at every start. The
  * replica must stay up, so that governance can replace the application.
  *
- * <p>A marker file exists while the replica executes one of its first uncertified blocks. A start
- * that finds the file deletes it. A kill leaves the same file, so a block is refused only once it
- * has ended two processes, and only for a delay, which grows with each further one.
+ * <p>A marker file exists while the replica executes one of its first blocks. A start that finds
+ * the file deletes it. A kill leaves the same file, so a block is refused only once it has ended
+ * two processes, and only for a delay, which grows with each further one.
  */
 final class CrashLoopGuard implements BlockRunner {
   private static final String FILE_NAME = "executing-height";
@@ -32,7 +32,8 @@ final class CrashLoopGuard implements BlockRunner {
   /**
    * The block's identity, and how many processes it has ended before. Release 0.4.0 has no count.
    */
-  private static final Pattern MARKER = Pattern.compile("(\\d+ \\d+)(?: (\\d{1,9}))?");
+  private static final Pattern MARKER =
+      Pattern.compile("(\\d+ \\d+(?: certified)?)(?: (\\d{1,9}))?");
 
   /** A process that ends at once may lose its last commits, and commit them again after a start. */
   private static final int MAX_LOST_COMMIT_COUNT = 64;
@@ -90,12 +91,17 @@ final class CrashLoopGuard implements BlockRunner {
 
   @Override
   public void runBlock(long height, Runnable task, BooleanSupplier isObsolete) {
-    if (height > lastGuardedHeight || height <= certifiedHeight.getAsLong()) {
+    if (height > lastGuardedHeight) {
       delegate.runBlock(height, task, isObsolete);
       return;
     }
-    // After a retroactive upgrade, the same height runs another application.
-    String block = height + " " + RetroactiveUpgrade.listUpgrades(log.getBoundaries()).size();
+    // After a retroactive upgrade, the same height runs another application. Once a quorum has
+    // executed a block, it gets new attempts.
+    String block =
+        height
+            + " "
+            + RetroactiveUpgrade.listUpgrades(log.getBoundaries()).size()
+            + (height <= certifiedHeight.getAsLong() ? " certified" : "");
     if (block.equals(crashedBlock) && crashCount >= MIN_CRASH_COUNT && !isRetryDue) {
       Duration delay =
           RETRY_DELAYS.get(Math.min(crashCount - MIN_CRASH_COUNT, RETRY_DELAYS.size() - 1));

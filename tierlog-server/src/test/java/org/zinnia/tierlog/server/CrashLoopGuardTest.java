@@ -70,6 +70,15 @@ class CrashLoopGuardTest {
     runBlock(startProcess(), HEIGHT);
   }
 
+  /** Bug 1180: a heap that was too small for a certified block ended every start. */
+  @Test
+  void refusesACertifiedBlockThatHasEndedTwoProcesses() throws IOException {
+    certifiedHeight = HEIGHT;
+    crashTwice();
+
+    assertRefused(startProcess(), 5);
+  }
+
   @Test
   void readsTheMarkerOfAnEarlierReleaseAndIgnoresAnEmptyOne() throws IOException {
     Files.writeString(directory.resolve("executing-height"), HEIGHT + " 0");
