@@ -3,8 +3,11 @@ package org.zinnia.tierlog.execution.query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.core.port.EventStore;
+import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.execution.CertifiedState;
@@ -104,27 +107,51 @@ public record FeedProver(EventStore store, LogStore log, BlockCache blocks, Long
   }
 
   /**
-   * Returns the first batch that ends above {@code index}, as the last one does. Steps double from
-   * the end of the feed, so a recent index reads no archived file.
+   * Returns the first batch that ends above {@code index}, as the last one does. It searches the
+   * local batches first, so a recent index reads no archived file.
    */
-  private static long findBatch(EventStore.Reader reader, FeedHead head, long index) {
+  static long findBatch(EventStore.Reader reader, FeedHead head, long index) {
+    long firstLocal =
+        searchBatches(
+            head, number -> testLocalBatch(reader, number, batch -> batch.endIndex() > index));
+    return testLocalBatch(reader, firstLocal, batch -> batch.previousEndIndex() <= index)
+        ? firstLocal
+        : searchBatches(
+            head, number -> testBatch(reader, number, batch -> batch.endIndex() > index));
+  }
+
+  /**
+   * Returns the first of the last batches that pass {@code isLater}, in doubling steps from the
+   * end.
+   */
+  private static long searchBatches(FeedHead head, LongPredicate isLater) {
     long number = head.getBatchCount() - 1;
     long step = 1;
-    for (; endsAbove(reader, number - step, index); step *= 2) {
+    for (; isLater.test(number - step); step *= 2) {
       number -= step;
     }
     for (step /= 2; step > 0; step /= 2) {
-      if (endsAbove(reader, number - step, index)) {
+      if (isLater.test(number - step)) {
         number -= step;
       }
     }
     return number;
   }
 
-  /** A missing batch counts as an earlier one. If that is wrong, the proof fails its check. */
-  private static boolean endsAbove(EventStore.Reader reader, long number, long index) {
+  private static boolean testLocalBatch(
+      EventStore.Reader reader, long number, Predicate<FeedBatch> condition) {
     try {
-      return number >= 0 && reader.readBatch(number).endIndex() > index;
+      return FastReads.callFastOnly(() -> testBatch(reader, number, condition));
+    } catch (FastReads.SlowReadException _) {
+      return false;
+    }
+  }
+
+  /** A missing batch counts as an earlier one. If that is wrong, the proof fails its check. */
+  private static boolean testBatch(
+      EventStore.Reader reader, long number, Predicate<FeedBatch> condition) {
+    try {
+      return number >= 0 && condition.test(reader.readBatch(number));
     } catch (HistoryUnavailableException _) {
       return false;
     }
