@@ -4,11 +4,11 @@ Independent model testers noted these without showing them twice. Unless a row s
 
 | Subject | Lead |
 |---|---|
-| Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots or certified blocks |
+| Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots |
 | Plans | Voters do not learn `--ignore-observer`. A pruned follower needs `archive import` to be a source |
 | Plans and clients | `submit --token-file` refuses a gap that a dropped run has left |
-| Imports | Seen twice: an import that pruning overtakes exits with 1. A directory that was formatted with `--allow-absent-founders` may import nothing, and succeed. A symbolic link may evade the check of bug 1009 |
-| Archives | Restoring two diverged backups in turn may mix their index parts. `/readyz` misses the outage of an archive without segments |
+| Imports | Seen twice: an import that pruning overtakes exits with 1 |
+| Archives | Restoring two diverged backups in turn may mix their index parts. Seen without a control: if an abandoned horizon has deleted the first archived segments, `audit --archive` reports damage there after the restore |
 | Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. |
 | SDK | A failing HSM still holds a program's event loop |
 | Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries |

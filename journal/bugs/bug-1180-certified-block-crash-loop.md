@@ -6,6 +6,6 @@ Fixed. **Found by** an independent model tester, on real processes. Three replic
 
 **Fix.** It guards them too. Crashes from before the certification do not count, so a block that a quorum has since executed is still retried at once.
 
-**Test.** `CrashLoopGuardTest.refusesACertifiedBlockThatHasEndedTwoProcesses` failed before the fix.
+**Test.** `CrashLoopGuardTest.refusesACertifiedBlockThatHasEndedTwoProcesses` failed before the fix. `smaller_heap_crash_loops.py` holds unchanged, with four exits.
 
 **Cost.** Under a jar, each block that a start replays creates and deletes a small file, without a sync; not measured. The replica stays up without executing, until it gets a larger heap.

@@ -7,6 +7,6 @@ Fixed. **Found by** an independent model tester, on real processes. With S3 hung
 **Fix.** It searches the local batches first, and stops if the first of them states that its predecessor ended below the cursor.
 Reading that field alone was rejected on paper: the doubling steps would still overshoot into the archive.
 
-**Test.** `FeedProverTest` failed before the fix.
+**Test.** `FeedProverTest` failed before the fix. In `quiet_feed_waits_for_hung_archive.py` the page now takes 0.2 s.
 
 **Cost.** A search for an archived batch repeats its local probes; not measured.
