@@ -254,6 +254,14 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Completes when the event loop, which signs bundles, has run what is queued now. A caller of
+   * {@link #submitBundle} with a slow signer should collect its next bundle until then.
+   */
+  public CompletableFuture<Void> awaitQueuedWork() {
+    return runOnLoop(CompletableFuture::allOf);
+  }
+
+  /**
    * Stops sending the bundles of earlier calls of {@link #submitBundle}, and fails their futures as
    * {@link #close} does. A replica that has received one may still order it.
    *

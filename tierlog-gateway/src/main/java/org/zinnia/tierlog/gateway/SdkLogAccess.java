@@ -52,6 +52,7 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   private final ReceiptVerifier fileVerifier;
 
   private volatile boolean isClosed;
+  private volatile CompletableFuture<Void> lastSignature = CompletableFuture.allOf();
 
   private long certifiedTimeMs;
   private long certifiedAtNs = System.nanoTime();
@@ -90,12 +91,18 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
             .stream()
             .map(receipt -> receipt.exceptionally(SdkLogAccess::getWinner))
             .toList();
+    lastSignature = client.awaitQueuedWork();
     return CompletableFuture.allOf(receipts.toArray(CompletableFuture[]::new))
         .thenApply(
             _ -> {
               observeTime(receipts.getLast().join().getCheckpoint().timestampMs());
               return receipts.stream().map(receipt -> receipt.join().getEntry()).toList();
             });
+  }
+
+  @Override
+  public boolean isSigning() {
+    return !lastSignature.isDone();
   }
 
   @Override

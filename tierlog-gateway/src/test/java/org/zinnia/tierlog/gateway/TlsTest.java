@@ -211,6 +211,21 @@ class TlsTest {
         .hasMessageContaining("CA:FALSE");
   }
 
+  /** Bug 1181. The JDK takes such a certificate for a renewed root. */
+  @Test
+  void aVersion1CertificateWithItsAuthoritysSubjectIssuesNone() throws Exception {
+    TestCertificate caller =
+        tls.authority.issueVersion1Caller(
+            tls.authority.certificate().getSubjectX500Principal().getName());
+    try (GatewayFixture fixture = tls.startGateway()) {
+      TlsCaller forged =
+          tls.createCaller(fixture.gateway, Optional.of(caller.issueCaller("CN=payer")), caller);
+
+      assertThat(forged.postPayment("forged").statusCode()).isEqualTo(403);
+      assertThatThrownBy(forged::fetchAccountOverGrpc).hasMessageStartingWith("PERMISSION_DENIED");
+    }
+  }
+
   /** Bug 1044. */
   @Test
   void aCallerIsNeverAnIntermediateAuthority() throws Exception {

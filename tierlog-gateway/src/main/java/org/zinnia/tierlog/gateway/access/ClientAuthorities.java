@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
@@ -50,7 +51,8 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
 
   /**
    * Repeats the handshake's check, without the authorities that have expired. The JDK lets any
-   * trust anchor of X.509 version 1 issue certificates, so a listed caller anchors only itself.
+   * trust anchor of X.509 version 1 issue certificates, so a listed caller anchors only itself. It
+   * also lets one with the anchor's subject do so, so the path gets only authorities.
    */
   void verifyChain(List<X509Certificate> chain) throws GeneralSecurityException, IOException {
     KeyStore anchors = KeyStore.getInstance(KeyStore.getDefaultType());
@@ -68,7 +70,11 @@ record ClientAuthorities(PemFile file, List<X509Certificate> certificates) {
     factory.init(anchors);
     ((X509TrustManager) factory.getTrustManagers()[0])
         .checkClientTrusted(
-            chain.toArray(X509Certificate[]::new), chain.getFirst().getPublicKey().getAlgorithm());
+            Stream.concat(
+                    Stream.of(chain.getFirst()),
+                    chain.stream().skip(1).filter(ClientAuthorities::isAuthority))
+                .toArray(X509Certificate[]::new),
+            chain.getFirst().getPublicKey().getAlgorithm());
   }
 
   /** A caller's own certificate may be listed instead of its authority. */

@@ -24,6 +24,9 @@ public interface LogAccess {
   CompletableFuture<List<LogEntry>> submitBundle(
       InstructionId firstId, List<Bytes> instructions, WriterGeneration generation);
 
+  /** Returns whether the last submitted bundle still waits for its signature. */
+  boolean isSigning();
+
   /** Stops sending the undecided bundles, and fails their futures. */
   void cancelBundles();
 

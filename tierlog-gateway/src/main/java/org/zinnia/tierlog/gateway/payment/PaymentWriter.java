@@ -262,6 +262,10 @@ public final class PaymentWriter {
 
   /** Bundles the unsent payments, as far as the windows allow. Called once per linger period. */
   public void sendPayments() {
+    // A signer that is slower than the linger period must get larger bundles, not a longer queue.
+    if (unsentBytes < SEND_THRESHOLD_BYTES && log.isSigning()) {
+      return;
+    }
     List<SignedKeys> bundleKeys = new ArrayList<>();
     List<Runnable> sends = new ArrayList<>();
     while (start != null && !unsentPayments.isEmpty() && !termination.isDone()) {

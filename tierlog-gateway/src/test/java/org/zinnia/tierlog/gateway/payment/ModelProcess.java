@@ -32,6 +32,7 @@ class ModelProcess implements LogAccess {
   final MemoryKeyTable table;
   PaymentWriter writer;
   boolean isKilled;
+  boolean isSigning;
   boolean hasExactSequences;
   boolean isLogUnavailable;
   int readEntryCount;
@@ -149,6 +150,11 @@ class ModelProcess implements LogAccess {
   /** Orders the undecided bundles as far as they leave no gap, as when the SDK sends them again. */
   void resendBundles() {
     submissions.forEach(submission -> log.orderBundle(submission.bundle()));
+  }
+
+  @Override
+  public boolean isSigning() {
+    return isSigning;
   }
 
   @Override

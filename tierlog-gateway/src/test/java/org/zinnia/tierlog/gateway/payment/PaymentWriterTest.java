@@ -48,6 +48,22 @@ class PaymentWriterTest {
         .containsOnly(log.entries.getLast().index());
   }
 
+  /** Bug 1182. */
+  @Test
+  void collectsOneBundleWhileAnEarlierOneWaitsForItsSignature() {
+    first.isSigning = true;
+    for (int i = 0; i < 5; i++) {
+      assertThat(first.trySubmit(List.of(createPayment("key" + i, 1)))).isPresent();
+      first.writer.sendPayments();
+    }
+    assertThat(log.findOrderableBundles()).isEmpty();
+
+    first.isSigning = false;
+    first.writer.sendPayments();
+
+    assertThat(log.findOrderableBundles().getFirst().instructions()).hasSize(5);
+  }
+
   /** Bug 1012. */
   @ParameterizedTest
   @CsvSource({
