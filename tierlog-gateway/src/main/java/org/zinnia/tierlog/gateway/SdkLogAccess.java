@@ -194,10 +194,17 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
 
   @Override
   public CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id) {
+    if (findLastLogRetention().isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    // A look-up of a lost record takes the whole timeout, and the stream's first shows as much.
     return client
-        .lookUp(id)
+        .lookUp(new InstructionId(id.member(), id.stream(), 0))
         .handle(
-            (_, failure) -> Optional.ofNullable(failure).flatMap(PrunedHistoryException::findIn));
+            (_, failure) ->
+                Optional.ofNullable(failure)
+                    .flatMap(PrunedHistoryException::findIn)
+                    .filter(horizon -> id.sequence() < horizon.getFirstSequence()));
   }
 
   @Override

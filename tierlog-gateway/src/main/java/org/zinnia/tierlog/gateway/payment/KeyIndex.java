@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -25,6 +26,8 @@ public final class KeyIndex {
   /** How long a candidate looks for a gateway that has the missing keys, before it skips them. */
   private static final Duration GAP_DELAY = Duration.ofSeconds(15);
 
+  private static final int MAX_PROBED_STREAMS = 17;
+
   private final LogAccess log;
   private final StreamSet writableStreams;
   private final int member;
@@ -36,6 +39,9 @@ public final class KeyIndex {
   private volatile long verifiedTerm;
   private volatile boolean isUpToDate;
   private volatile boolean isIncomplete;
+
+  /** Whether a record that is not pruned has not been served since the table was last complete. */
+  private volatile boolean hasLostRecord;
 
   /** Since when the table has lacked a record, and this gateway has had no writer to ask. */
   private volatile OptionalLong incompleteSinceNs = OptionalLong.empty();
@@ -125,7 +131,9 @@ public final class KeyIndex {
         if (System.nanoTime() - startNs < gapDelay.toNanos()) {
           throw e;
         }
-        skipRecords(e.getMissingId().flatMap(this::findGap).orElseThrow(() -> e));
+        if (!trySkipRecords(e.getMissingId().orElseThrow(() -> e), /* skipsKeys= */ true)) {
+          throw e;
+        }
       }
     }
   }
@@ -157,8 +165,11 @@ public final class KeyIndex {
       } catch (IncompleteTableException e) {
         isIncomplete = true;
         InstructionId missingId = e.getMissingId().orElseThrow(() -> e);
+        hasLostRecord = hasLostRecord || findPrunedGap(missingId).isEmpty();
         if (!mayHoldKey(missingId)) {
-          advanceStreams(findGap(missingId).orElseThrow(() -> e));
+          if (!trySkipRecords(missingId, /* skipsKeys= */ false)) {
+            throw e;
+          }
         } else if (checkpoints.isEmpty()
             || !checkpoints.get().tryRestoreRecord(missingId, writer)) {
           throw e;
@@ -172,11 +183,51 @@ public final class KeyIndex {
     return StreamSet.mayHoldKeys(id.stream(), stream -> nextSequences.getOrDefault(stream, 0L));
   }
 
-  /** Returns the records from {@code missingId} on that are pruned or lost, or empty if none is. */
-  private Optional<KeyGap> findGap(InstructionId missingId) {
-    return checkpoints
-        .flatMap(own -> own.findGap(missingId))
-        .or(() -> lostRanges.findGap(missingId, findSkippableEnd(missingId)));
+  /**
+   * Skips the pruned or lost records from {@code missingId} on, and returns whether there were any.
+   * Showing a loss takes seconds, so the other streams' lost records are skipped with them.
+   */
+  private boolean trySkipRecords(InstructionId missingId, boolean skipsKeys) {
+    Optional<KeyGap> pruned = findPrunedGap(missingId);
+    List<KeyGap> gaps =
+        pruned.isPresent() ? List.of(pruned.get()) : findLostGaps(missingId, skipsKeys);
+    for (KeyGap gap : gaps) {
+      if (mayHoldKey(new InstructionId(member, (int) gap.ranges().getFirst().stream(), 0))) {
+        skipRecords(gap);
+      } else {
+        advanceStreams(gap);
+      }
+    }
+    return !gaps.isEmpty();
+  }
+
+  /** Another stream's keys are left to a source that may still supply them. */
+  private List<KeyGap> findLostGaps(InstructionId missingId, boolean skipsKeys) {
+    boolean skipsOtherKeys = skipsKeys && table.findLegacyTable().isEmpty();
+    Map<Integer, Long> nextSequences = StreamSet.createReserved(member).fetchNextSequences(log);
+    return nextSequences.entrySet().stream()
+        .filter(next -> table.getNextSequence(next.getKey()) < next.getValue())
+        .map(next -> new InstructionId(member, next.getKey(), table.getNextSequence(next.getKey())))
+        .filter(
+            id ->
+                id.equals(missingId)
+                    || (id.stream() != StreamSet.GENERATION_STREAM
+                        && (skipsOtherKeys
+                            || !StreamSet.mayHoldKeys(
+                                id.stream(), stream -> nextSequences.getOrDefault(stream, 0L)))))
+        .gather(
+            Gatherers.mapConcurrent(
+                MAX_PROBED_STREAMS,
+                id ->
+                    findPrunedGap(id).isPresent()
+                        ? Optional.<KeyGap>empty()
+                        : lostRanges.findGap(id, findSkippableEnd(id))))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<KeyGap> findPrunedGap(InstructionId id) {
+    return checkpoints.flatMap(own -> own.findGap(id));
   }
 
   /** A table of an earlier release may supply the lost records from one of its rows on. */
@@ -261,7 +312,12 @@ public final class KeyIndex {
         table.clearTable(LogFingerprint.isInLog(log, member, table::getNextSequence));
       }
       verifiedTerm = logTerm;
-      createRecovery(new TreeMap<>(endSequences)).recoverKeys();
+      KeyRecovery recovery = createRecovery(new TreeMap<>(endSequences));
+      if (hasLostRecord) {
+        recovery.expectLostRecords();
+      }
+      recovery.recoverKeys();
+      hasLostRecord = false;
       // This write lets an idle standby notice a disk that hangs.
       table.addRows(List.of(), Map.of());
       table.deletePreviousTables();

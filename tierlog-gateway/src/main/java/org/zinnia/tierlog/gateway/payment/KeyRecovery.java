@@ -41,6 +41,7 @@ final class KeyRecovery {
   /** A page fails only after a timeout, so this many records are then looked up singly. */
   private long singleReadsAfterFailure = MIN_SINGLE_READS;
 
+  private boolean expectsLostRecords;
   private long remainingSingleReads;
   private long lastProgressNs = System.nanoTime();
 
@@ -60,9 +61,15 @@ final class KeyRecovery {
     this.streams = streams;
     this.table = table;
     this.legacyTable = table.findLegacyTable();
+    this.expectsLostRecords = legacyTable.isPresent();
     this.cipher = cipher;
     this.logTerm = logTerm;
     this.endSequences = endSequences;
+  }
+
+  /** Makes each look-up give up within seconds, instead of after the SDK's read timeout. */
+  void expectLostRecords() {
+    expectsLostRecords = true;
   }
 
   /**
@@ -101,7 +108,7 @@ final class KeyRecovery {
   }
 
   private CompletableFuture<Optional<LogEntry>> lookUpRecord(InstructionId id) {
-    return legacyTable.isPresent()
+    return expectsLostRecords
         ? log.findEntry(id)
         : log.readEntry(id).handle((entry, _) -> Optional.ofNullable(entry));
   }
