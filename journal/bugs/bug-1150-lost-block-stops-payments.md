@@ -7,7 +7,10 @@ Fixed. **Found by** a review of the documented limits. If every replica had lost
 **Fix.** A record that no replica serves while the log commits becomes part of the `KeyGap`, after the same 15 s as a pruned one. `LostRanges` finds the next served record of the stream, which bounds the gap's indexes and dates.
 A loss may be an archive's outage, so it probes each range every 20 s. A writer then renews its generation and reads the records. Fingerprint and start records hold no key, and leave no gap.
 
-**A miss.** The model answers at once. On real processes the gateway first repeated the read ten times, for a minute each, and was not ready after 400 s. It now makes one such read in each attempt, so each lost range still delays the start by over a minute.
+**A miss.** The model answers at once. On real processes the gateway first repeated the read ten times, for a minute each, and was not ready after 400 s. One such read for each attempt still took minutes for each stream, as an independent model tester showed.
+Now only the first read has the full timeout, all streams are probed together, and the question whether a record is pruned no longer reads that record.
+
+That tester also saw a table cleared right after a skip. A caller's feed had raised the floor but not the certified time, so the anchor seemed to be of a longer log. The time is now refreshed after the floor is read. No test covers either change.
 
 **What remains.** Records are read again from the start of a range, so one that is restored only in its middle stays skipped. Served records between two lost blocks are skipped if no probe hits them. Both only refuse keys.
 

@@ -6,6 +6,9 @@ Fixed, except for identifiers. **Found by** a review of the journal. The payee g
 
 **Fix.** `ValueLimits` has them by element name, and `Pacs008Schema` has the four upper bounds. They were taken from a public copy of ISO's schema. A transaction that settled earlier is still looked up, and keeps its status.
 
+**A regression,** found by an independent model tester. Such a retry got `RJCT` under a header with other names of its agents, because a rejected transaction had no accounts to compare. It now has them
+(`IsoRetryTest.repeatsTheStatusOfAValueThatIsNowInvalidUnderAnotherNameOfItsPayee`).
+
 **What remains.** `MsgId`, `InstrId`, `EndToEndId`, `TxId` and `UETR` are exempt on purpose. A UUID has one character too many for the first four, such files settle today, and the docs promise that a key can be any idempotency key.
 An empty text passes too, since one space is valid, and spaces around a value must make no difference to a retry.
 

@@ -67,6 +67,8 @@ class DatedKeysApiTest {
                 caller.sendGet(path + "/receipt")))
         .allMatch(response -> response.statusCode() == 410)
         .allMatch(response -> response.body().contains("outcome unknown"));
+    // Bug 1159.
+    assertThat(caller.sendGet(path).body()).contains("is below the cutoff");
     assertThat(caller.postPayment("undated", 1).join().statusCode()).isEqualTo(200);
     assertThat(caller.postPayment(FUTURE_KEY, 1).join().body()).contains("400", "in the future");
     assertThat(caller.sendGet("/v1/payments/" + FUTURE_KEY).statusCode()).isEqualTo(404);

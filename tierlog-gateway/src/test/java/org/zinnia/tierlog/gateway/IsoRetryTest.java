@@ -409,6 +409,25 @@ class IsoRetryTest {
     }
   }
 
+  /** Bug 1155. */
+  @Test
+  void repeatsTheStatusOfAValueThatIsNowInvalidUnderAnotherNameOfItsPayee() throws Exception {
+    String file =
+        createFile(
+            "run",
+            createKeyedTransaction("key", "<CdtrAcct><Id><IBAN>FR76 1</IBAN></Id></CdtrAcct>"));
+    fixture.gateway.close();
+    long index = fixture.orderMessage(256, "key", 1250, file);
+    String agent =
+        "<InstdAgt><FinInstnId><ClrSysMmbId><MmbId>123456</MmbId></ClrSysMmbId></FinInstnId></InstdAgt>";
+
+    try (Gateway upgraded = fixture.startGateway(0, directory.resolve("first"))) {
+      assertThat(postFile(upgraded, file.replace("</GrpHdr>", agent + "</GrpHdr>")))
+          .extracting(status -> status.getTxSts() + status.getClrSysRef())
+          .containsExactly("ACSC" + index);
+    }
+  }
+
   /** Bug 1156. */
   @Test
   void doesNotPayAgainWhatThePreviousVersionSettledWithoutAnIdentifier() throws Exception {

@@ -40,11 +40,21 @@ public final class ApiException extends RuntimeException {
 
   /** {@code key} is dated before the cutoff, or may be in pruned records that the writer lacks. */
   public static ApiException createOutcomeUnknown(String key) {
+    return createOutcomeUnknown(key, /* isBelowCutoff= */ false);
+  }
+
+  /**
+   * Only a cutoff binds every gateway. One that has no lost keys may still accept any other key.
+   */
+  static ApiException createOutcomeUnknown(String key, boolean isBelowCutoff) {
     return new ApiException(
         Kind.OUTCOME_UNKNOWN,
         "outcome unknown: the key "
             + key
-            + " is older than the gateway's retention, or the gateway has lost pruned keys, so it may have been paid. Search /v1/members/{member}/statement-lines for it, or /v1/log for an instruction of a jar, from an index before its first request to the present. Pay under a new key only if that whole range is readable and lacks the key; if any of it is pruned, only your own records can decide. If /v1/payment-states returns a new_key_prefix, new keys need it");
+            + (isBelowCutoff
+                ? " is below the cutoff, so it may have been paid, but no request can use it any more."
+                : " is forgotten or may be lost, so it may have been paid. Unless a look-up of the key names the cutoff, a request on its way can still use it, so first wait until that request has expired.")
+            + " Search /v1/members/{member}/statement-lines for it, or /v1/log for an instruction of a jar, from an index before its first request to the present. Pay under a new key only if that whole range is readable and lacks the key; if any of it is pruned, only your own records can decide. If /v1/payment-states returns a new_key_prefix, new keys need it");
   }
 
   /** Classifies what an operation has thrown, and logs it if it is a defect. */

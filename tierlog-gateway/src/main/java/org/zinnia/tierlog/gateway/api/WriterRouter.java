@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
@@ -97,7 +98,8 @@ public final class WriterRouter {
     FoundPayments found = lookUpKeys(keys, deadlineNs);
     for (String key : keys) {
       if (found.isOutcomeUnknown(key)) {
-        throw ApiException.createOutcomeUnknown(key);
+        throw ApiException.createOutcomeUnknown(
+            key, DatedKeys.isDatedBefore(key, found.cutoffMs()));
       }
     }
     return found.payments();

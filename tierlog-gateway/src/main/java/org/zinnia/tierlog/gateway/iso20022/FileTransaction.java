@@ -1,12 +1,14 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -15,6 +17,8 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * @param position counts from 1
  * @param identification only those identifiers that a pacs.002 can hold
  * @param key under which this or an earlier version of the gateway would pay it; null if invalid
+ * @param accounts the payer and the payee, also of a rejected transaction; empty if either is
+ *     unknown
  */
 public record FileTransaction(
     int position,
@@ -22,17 +26,18 @@ public record FileTransaction(
     @Nullable String key,
     ContentDigest digest,
     Hash agentsDigest,
+    List<AccountId> accounts,
     Bytes rejectionId,
     @Nullable Payment payment,
     @Nullable Rejection rejection) {
   FileTransaction withRejection(Rejection cause) {
     return new FileTransaction(
-        position, identification, key, digest, agentsDigest, rejectionId, null, cause);
+        position, identification, key, digest, agentsDigest, accounts, rejectionId, null, cause);
   }
 
   FileTransaction withPayment(Payment other) {
     return new FileTransaction(
-        position, identification, key, digest, agentsDigest, rejectionId, other, null);
+        position, identification, key, digest, agentsDigest, accounts, rejectionId, other, null);
   }
 
   /**
@@ -43,9 +48,7 @@ public record FileTransaction(
     ParsedTransaction stored = StoredMessage.parseFirstTransaction(saved.attachment());
     return digest.matchesStored(stored.transaction().digest())
         && (agentsDigest.equals(stored.digestAgents())
-            || (payment != null
-                && payment.transfer().payer().equals(saved.payer())
-                && payment.transfer().payee().equals(saved.payee())));
+            || accounts.equals(List.of(saved.payer(), saved.payee())));
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,9 @@ final class TransactionMapper {
         key,
         parsed.transaction().digest(),
         parsed.digestAgents(),
+        payment == null
+            ? findAccounts(parsed)
+            : List.of(payment.transfer().payer(), payment.transfer().payee()),
         rejectionId,
         payment,
         rejection);
@@ -150,6 +154,17 @@ final class TransactionMapper {
                             message.slice(0, message.getLength() - MESSAGE_SUFFIX.length()))
                         .writeFixedBytes(Bytes.encodeUtf8(xml + MESSAGE_SUFFIX))
                         .toBytes()));
+  }
+
+  private List<AccountId> findAccounts(ParsedTransaction parsed) {
+    String currency = parsed.getAmount().getCurrency();
+    try {
+      return List.of(
+          parsed.getPayer().resolveAccount(context.participants(), currency),
+          parsed.getPayee().resolveAccount(context.participants(), currency));
+    } catch (Rejection _) {
+      return List.of();
+    }
   }
 
   private static String checkKey(String key) throws Rejection {

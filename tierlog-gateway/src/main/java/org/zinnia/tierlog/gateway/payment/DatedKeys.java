@@ -35,7 +35,7 @@ public final class DatedKeys {
         : OptionalLong.empty();
   }
 
-  static boolean isDatedBefore(String key, long timeMs) {
+  public static boolean isDatedBefore(String key, long timeMs) {
     return parseTimeMs(key).orElse(Long.MAX_VALUE) < timeMs;
   }
 

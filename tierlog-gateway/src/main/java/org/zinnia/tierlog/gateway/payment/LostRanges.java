@@ -44,6 +44,8 @@ final class LostRanges {
     long lostSequence = firstId.sequence();
     long servedSequence = endSequence;
     long endIndex = log.getLogSize();
+    // A caller's read can raise the floor, but not the certified time.
+    log.refreshFloor().join();
     long endTimeMs = log.getCertifiedTimeMs();
     while (lostSequence + 1 < servedSequence) {
       for (var read : startProbes(firstId.stream(), lostSequence, servedSequence).entrySet()) {
