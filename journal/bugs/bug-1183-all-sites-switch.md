@@ -11,6 +11,6 @@ A minute after the healing the new voters were still three blocks behind the dem
 
 **What remains.** A promoted site does not ask another member's demoted site, so the log waits while no member has both.
 
-**Test.** `ObserverTest.standbysThatLearnOfTheirPromotionBeforeItsBlockCopyThatFromTheDemotedSites` failed before the fix. The simulator does not model the dialling.
+**Test.** `ObserverTest.standbysThatLearnOfTheirPromotionBeforeItsBlockCopyThatFromTheDemotedSites` failed before the fix. The simulator does not model the dialling. The tester's script held on real processes, in one run.
 
 **Cost.** A promoted site that must choose a source may first try a dead demoted site, for about a block timeout. That was not measured.

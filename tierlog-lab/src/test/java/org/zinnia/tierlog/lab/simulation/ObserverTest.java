@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -10,9 +11,11 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -29,6 +32,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -331,6 +335,69 @@ class ObserverTest {
 
     assertThat(cluster.getLatestEpoch().getTerm().number()).isPositive();
     assertThat(observers.waitUntilCurrent()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1178: a plan does not name a standby that its own block promotes",
+      withExceptions = AssertionError.class)
+  void onePlanResumesFromABoundaryThatPromotesALostDisk() {
+    assertThat(resumeFromUncommittedSwitch(1)).isTrue();
+  }
+
+  /** Bug 1178. */
+  @Test
+  void aSecondPlanResumesFromABoundaryThatPromotesALostDisk() {
+    assertThat(resumeFromUncommittedSwitch(2)).isTrue();
+  }
+
+  /** Returns whether the promoted site votes after {@code planCount} plans. */
+  private boolean resumeFromUncommittedSwitch(int planCount) {
+    startCluster();
+    cluster.getSite(3).killProcess();
+    cluster.getScheduler().runFor(5000);
+    List<Proposal> boundaries = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onProposalAppended(Machine machine, Proposal proposal) {
+            if (proposal.getEngine().isTopLayer()
+                && proposal.getBlock().checkpoint().isBoundary()) {
+              boundaries.add(proposal);
+            }
+          }
+        });
+    Machine standby = cluster.getSite(SECONDARY);
+    standby.requestPromotion();
+    waitUntil(
+        () ->
+            boundaries.stream()
+                .anyMatch(
+                    block ->
+                        block.getJustify().getProposal().height()
+                            >= boundaries.getFirst().getHeight()));
+    // The leader stores its lock on the boundary, and no vote reaches it any more.
+    Runnable heal = cluster.getNetwork().blockLinks(cluster.getMachines(), cluster.getMachines());
+    cluster.getScheduler().runFor(100);
+    cluster.getMachines().forEach(Machine::killProcess);
+    cluster.getScheduler().runFor(2000);
+    heal.run();
+    standby.copyMark();
+    cluster.getSite(1).copyMark();
+    Stream.of(PRIMARY, SECONDARY, 1, 2).map(cluster::getSite).forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(5000);
+    Checks.checkState(
+        cluster.getVotingSite(PRIMARY).getSiteId() == PRIMARY, "the switch has committed");
+
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    for (int count = 0; count < planCount; count++) {
+      operators.submitPlan(
+          operators.signPlan(IntStream.range(0, 3).mapToObj(cluster::getVotingSite).toList()));
+      cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + TIMEOUT_MS);
+    }
+    Checks.checkState(
+        cluster.getVotingSite(PRIMARY).equals(standby), "the plan has not kept the switch");
+    return standby.getStatus().isVoting();
   }
 
   /** Bug 1052: its log starts in an epoch in which it had another id. */
