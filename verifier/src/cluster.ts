@@ -216,14 +216,18 @@ export function readNextEpoch(decoder: Decoder) {
     kind === CHANGE_KINDS.carried
       ? decoder.readList(() => readChange(decoder, decoder.readByte()))
       : [readChange(decoder, kind)];
-  return { seed, doubleSigners, changes };
+  return { seed, doubleSigners, changes, isCarried: kind === CHANGE_KINDS.carried };
 }
 
 /** Returns a copy of a boundary's checkpoint for each of its changes, with that one's application. */
 export const listApplications = <T extends { nextEpoch?: NextEpoch | undefined }>(checkpoint: T) =>
   (checkpoint.nextEpoch?.changes ?? []).map(({ record }) => ({
     ...checkpoint,
-    application: record?.application,
+    // A carried upgrade is never retroactive.
+    application:
+      record?.application && checkpoint.nextEpoch?.isCarried
+        ? { ...record.application, isRetroactive: false }
+        : record?.application,
   }));
 
 /** The record that activates learners adds voters if the others are too few for its committees. */

@@ -28,6 +28,7 @@ import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.SignatureFile;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.protocol.proof.ChangeHistory;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -49,7 +50,7 @@ final class KnownChangeOptions {
       names = "--record",
       paramLabel = "PROPOSAL,SIGNATURE...",
       description =
-          "Also carry this governance proposal, with a quorum's signature files. Repeatable.")
+          "Also carry this governance proposal, with a quorum's signature files. Every step needs it. Repeatable.")
   List<String> recordFileLists = new ArrayList<>();
 
   @Option(
@@ -69,40 +70,45 @@ final class KnownChangeOptions {
 
   /** Returns what a new plan, which resumes the latest epoch of {@code kept}, must carry. */
   KnownChanges fetchChanges(EpochChain kept) throws IOException {
-    return collectChanges(kept, BoundaryOffers.fetchRetainedBoundaries(kept), List.of());
+    return collectChanges(kept, BoundaryOffers.fetchRetainedBoundaries(kept));
   }
 
   /**
    * Throws {@link IllegalArgumentException} unless {@code plan} carries exactly the known changes.
    *
    * @param planBoundaries the proof in the plan file
-   * @param keptUntilMs the time of a block that the plan keeps
    */
-  void checkPlan(RecoveryPlan plan, EpochChain kept, List<Bytes> planBoundaries, long keptUntilMs)
+  void checkPlan(RecoveryPlan plan, EpochChain kept, List<Bytes> planBoundaries)
       throws IOException {
     EpochChain known = BoundaryOffers.fetchRetainedBoundaries(kept);
     addBoundaries(known, kept, decodeBoundaries(planBoundaries), "the recovery plan file");
-    // A record proves itself by its signatures, unless it had expired before the lost blocks.
-    List<ConfigurationChange> records =
-        plan.listChanges().stream()
-            .filter(
-                change ->
-                    change instanceof GovernanceRecord record
-                        && record.proposal().expiresAtMs() >= keptUntilMs)
-            .toList();
+    checkRetroactiveUpgrades(plan, known);
     List<String> expected =
-        describeChanges(collectChanges(kept, known, records).carried(), kept.getLatestEpoch());
+        describeChanges(collectChanges(kept, known).carried(), kept.getLatestEpoch());
     List<String> actual = describeChanges(plan.listChanges(), kept.getLatestEpoch());
     Checks.checkArgument(
         actual.equals(expected)
             && new ChangeHistory(kept).selectMissing(plan.listChanges()).equals(plan.listChanges()),
-        "the recovery plan carries the changes %s, expected %s: pass the proposer's --give-up-changes only if you agree, or have a new plan proposed with your --boundaries and --record",
+        "the recovery plan carries the changes %s, expected %s: pass the proposer's --record and --give-up-changes only if you agree, or have a new plan proposed with your --boundaries and --record",
         actual,
         expected);
   }
 
-  private KnownChanges collectChanges(
-      EpochChain kept, EpochChain known, List<ConfigurationChange> planRecords) throws IOException {
+  /** A carried upgrade starts after the kept blocks, so it must not have executed one of them. */
+  private static void checkRetroactiveUpgrades(RecoveryPlan plan, EpochChain known) {
+    for (OrderCertificate boundary : known.getBoundaries(known.getLatestEpoch().getNumber())) {
+      RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(boundary.checkpoint());
+      Checks.checkArgument(
+          upgrade == null
+              || upgrade.firstHeight() > plan.getHeight()
+              || !plan.listChanges().contains(boundary.checkpoint().getGovernanceRecord()),
+          "the retroactive upgrade at height %d has decided outcomes of blocks that the recovery plan keeps, and cannot be carried. Restore a later backup. To execute those blocks with the replaced application, which may give them other outcomes, drop it with --give-up-changes",
+          boundary.checkpoint().height());
+    }
+  }
+
+  /** A quorum also signs records that are then voided or expire, so the plan's prove nothing. */
+  private KnownChanges collectChanges(EpochChain kept, EpochChain known) throws IOException {
     for (Path file : boundaryFiles) {
       addBoundaries(known, kept, readBoundaries(file), file.toString());
     }
@@ -112,9 +118,9 @@ final class KnownChangeOptions {
     }
     records.sort(Comparator.comparingLong(record -> record.proposal().configurationNumber()));
     List<ConfigurationChange> candidates = new ArrayList<>(new ChangeHistory(known).listChanges());
-    candidates.addAll(planRecords);
     candidates.addAll(records);
     List<ConfigurationChange> missing = new ChangeHistory(kept).selectMissing(candidates);
+    checkRecordsApply(records, kept, missing);
     Checks.checkRange("--give-up-changes", discardedCount, 0, missing.size());
     List<ConfigurationChange> carried = missing.subList(0, missing.size() - discardedCount);
     checkLimits(carried, kept.getLatestEpoch());
@@ -124,6 +130,19 @@ final class KnownChangeOptions {
             .dropWhile(boundary -> kept.hasBoundary(boundary.checkpoint()))
             .map(OrderCertificate::toBytes)
             .toList());
+  }
+
+  private static void checkRecordsApply(
+      List<GovernanceRecord> records, EpochChain kept, List<ConfigurationChange> missing) {
+    List<ConfigurationChange> applied = new ArrayList<>(new ChangeHistory(kept).listChanges());
+    applied.addAll(missing);
+    List<String> unapplied =
+        new ArrayList<>(describeChanges(List.copyOf(records), kept.getLatestEpoch()));
+    unapplied.removeAll(describeChanges(applied, kept.getLatestEpoch()));
+    Checks.checkArgument(
+        unapplied.isEmpty(),
+        "--record: %s cannot follow the other known changes. Pass only the records that were ordered, and all of them",
+        unapplied);
   }
 
   private void checkLimits(List<ConfigurationChange> carried, Epoch epoch) {

@@ -105,10 +105,7 @@ final class RecoveryCommand {
     RecoverySummary summary = RecoverySummary.create(plan, lastCommit, baseBlock, epoch);
     loss.checkFirstIndex(summary);
     loss.changes.checkPlan(
-        plan,
-        epochs,
-        Objects.requireNonNullElse(content.discardedBoundaries(), List.of()),
-        summary.keptUntilMs());
+        plan, epochs, Objects.requireNonNullElse(content.discardedBoundaries(), List.of()));
     return new CheckedPlan(plan, summary);
   }
 }

@@ -23,6 +23,8 @@ import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.server.config.DataDirectory;
 
 /** Bug 1048: all data directories are lost after a member's client key has been revoked. */
@@ -50,13 +52,7 @@ class CarriedChangesTest {
     Path plan = proposePlan("");
     assertThat(runRecovery("show", 1, "client", plan.toString()).out())
         .contains("configuration 1 (proposal", "configuration 2 (proposal");
-    String files = plan.toString();
-    for (int member = 0; member < 3; member++) {
-      Path signature = createPath();
-      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
-      files += " " + signature;
-    }
-    runRecovery("submit", 0, "client", files).assertSuccess();
+    carryOutPlan(plan);
 
     try (ClientContext context =
         new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
@@ -100,18 +96,69 @@ class CarriedChangesTest {
   void aSignerThatKnowsOfAChangeRefusesAPlanWithoutIt() throws Exception {
     revokeKey(ProtocolVersion.LATEST);
     loseDataDirectories(/* keepsBoundaries= */ false);
-    Path proposal = directory.resolve("proposal-0");
-    String record =
-        "--record "
-            + proposal
-            + ",%1$s-signature-0,%1$s-signature-1,%1$s-signature-2".formatted(proposal);
+    String record = formatRecordOption(directory.resolve("proposal-0"));
     String boundaries = "--boundaries " + directory.resolve("copy-0.chain");
     Path incomplete = proposePlan("");
 
     for (String option : List.of(record, boundaries)) {
       assertThat(signPlan(incomplete, option).err()).contains("expected [configuration 1");
-      assertThat(signPlan(proposePlan(option), "").out()).contains("configuration 1 (proposal");
     }
+    assertThat(signPlan(proposePlan(boundaries), "").out()).contains("configuration 1 (proposal");
+    assertThat(signPlan(proposePlan(record), record).out()).contains("configuration 1 (proposal");
+  }
+
+  /** Bugs 1187 and 1188: the proposer's record had been voided, or had expired, unused. */
+  @Test
+  void aRecordThatNoBoundaryProvesNeedsTheConsentOfEachSigner() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    Path voided = cluster.propose("--parameter bundle_linger_ms=51");
+    cluster.sign(voided, MEMBERS);
+    cluster.updateMember(3, "--rotate client --retire-client-keys");
+    loseDataDirectories(/* keepsBoundaries= */ false);
+    String revocation = formatRecordOption(directory.resolve("proposal-1"));
+
+    Path plan = proposePlan(formatRecordOption(voided));
+
+    assertThat(signPlan(plan, revocation).err()).contains("expected [configuration 1");
+    assertThat(signPlan(plan, "").err()).contains("expected []");
+    assertThat(signPlan(plan, formatRecordOption(voided) + " " + revocation).err())
+        .contains("cannot follow");
+  }
+
+  /** Bug 1189: it executed the last kept blocks again, whose outcomes clients had read. */
+  @Test
+  void aCarriedUpgradeIsNeverRetroactive() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    waitUntilStateIsCertified();
+    cluster.applyChanges("--retroactive --application " + RecordingApplication.writeJar(directory));
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    carryOutPlan(proposePlan(""));
+
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      context.newClient(0, cluster.readClientKey(0)).connect().join().close();
+      List<OrderCertificate> boundaries = context.getEpochs().getBoundaries(1);
+
+      assertThat(boundaries.getFirst().checkpoint().listApplications()).hasSize(1);
+      assertThat(RetroactiveUpgrade.listUpgrades(boundaries)).isEmpty();
+    }
+  }
+
+  private void waitUntilStateIsCertified() throws IOException {
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      context
+          .newClient(0, cluster.readClientKey(0))
+          .connect()
+          .join()
+          .getBalance(new AccountId(0, 0))
+          .join();
+    }
+  }
+
+  private static String formatRecordOption(Path proposal) {
+    return "--record %1$s,%1$s-signature-0,%1$s-signature-1,%1$s-signature-2".formatted(proposal);
   }
 
   @Test
@@ -148,6 +195,16 @@ class CarriedChangesTest {
     for (int member : MEMBERS) {
       cluster.startReplica(member);
     }
+  }
+
+  private void carryOutPlan(Path plan) {
+    String files = plan.toString();
+    for (int member = 0; member < 3; member++) {
+      Path signature = createPath();
+      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      files += " " + signature;
+    }
+    runRecovery("submit", 0, "client", files).assertSuccess();
   }
 
   private Path proposePlan(String options) {

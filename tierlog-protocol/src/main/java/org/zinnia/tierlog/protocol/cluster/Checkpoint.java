@@ -78,10 +78,20 @@ public record Checkpoint(
         .toList();
   }
 
-  /** Returns the applications that {@link #listProposals} set. The last one stays in effect. */
+  /**
+   * Returns the applications that {@link #listProposals} set. The last one stays in effect. A
+   * carried one is not retroactive, since a discarded log has certified the outcomes of the blocks
+   * before it.
+   */
   public List<ApplicationSpec> listApplications() {
     return listProposals().stream()
         .flatMap(proposal -> Stream.ofNullable(proposal.application()))
+        .map(
+            application ->
+                getGovernanceRecord() != null
+                    ? application
+                    : new ApplicationSpec(
+                        application.settings(), application.jarSha256(), /* retroactive= */ false))
         .toList();
   }
 

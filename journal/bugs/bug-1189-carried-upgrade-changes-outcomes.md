@@ -1,0 +1,12 @@
+# Bug 1189: a carried retroactive upgrade changed certified outcomes
+
+Fixed; no release had it. **Found by** an independent model tester of the fix of bug 1048, on real processes. Two instructions below the plan's first index at risk changed from `accepted` to `refused`.
+
+**Cause.** The upgrade's range began above the state that the term's boundary certifies. That includes the last kept blocks, which the discarded log had executed with the old jar.
+
+**Fix.** A carried upgrade is not retroactive. If its original range includes a kept block, the commands refuse to carry it.
+Carrying the original range would serve that case too, at the price of another field in the boundary and in both verifiers.
+
+**Test.** `CarriedChangesTest.aCarriedUpgradeIsNeverRetroactive`, which failed before the fix. The refusal, and the Node verifier's half, have no test. An upgrade that only `--record` names has no known range, and is not refused.
+
+**Cost.** A backup from a stop of execution needs `--give-up-changes`, and another upgrade.
