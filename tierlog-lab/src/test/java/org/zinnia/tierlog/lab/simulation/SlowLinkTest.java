@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -124,6 +125,26 @@ class SlowLinkTest {
     cluster.getScheduler().runFor(120_000);
     assertThat(leaderChanges.listChanges(cluster.getScheduler().getNowMs()))
         .allMatch(change -> change.timeMs() < -20_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1191: the chunks of a large instruction delay the commits on a slow link",
+      withExceptions = AssertionError.class)
+  void oneLargeInstructionDeposesNoLeader() {
+    Cluster cluster =
+        Fixtures.startCluster(
+            ClusterSpec.create(8, 2, createNetwork(7)), Invariant::createSafetyInvariants);
+    LeaderChangeLog leaderChanges = new LeaderChangeLog(cluster);
+    cluster.addObserver(leaderChanges);
+    SimulatedClient client = cluster.addClient(new StreamId(0, 0), 100_000_000, 1_000_000);
+    cluster.getScheduler().runFor(3000);
+
+    client.createInstruction();
+    cluster.getScheduler().runUntil(() -> client.getSavedCount() > 0, 180_000);
+
+    assertThat(leaderChanges.listChanges(0)).isEmpty();
+    assertThat(client.getSavedCount()).isOne();
   }
 
   /** Without chunks, each batch of the lane waited for all copies of the large instruction. */
