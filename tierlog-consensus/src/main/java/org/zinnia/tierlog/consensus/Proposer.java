@@ -119,8 +119,9 @@ final class Proposer {
     if (pending == null || !pending.statement().equals(vote.statement())) {
       return null;
     }
-    uplink.onVote(member, height);
-    if (!vote.getEngine().isTopLayer()) {
+    if (vote.getEngine().isTopLayer()) {
+      uplink.onVote(member, height);
+    } else {
       uplinkRate.onVote(member, height, pending.message().proposal().getBatch().byteCount());
     }
     AggregateSignature signature =
