@@ -119,9 +119,8 @@ final class Proposer {
     if (pending == null || !pending.statement().equals(vote.statement())) {
       return null;
     }
-    if (vote.getEngine().isTopLayer()) {
-      uplink.onVote(member, height);
-    } else {
+    uplink.onVote(member, height);
+    if (!vote.getEngine().isTopLayer()) {
       uplinkRate.onVote(member, height, pending.message().proposal().getBatch().byteCount());
     }
     AggregateSignature signature =

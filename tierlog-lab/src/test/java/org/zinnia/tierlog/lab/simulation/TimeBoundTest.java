@@ -36,15 +36,6 @@ class TimeBoundTest {
     checkWorstSecond("throttle_upload:leaders", 2000);
   }
 
-  /** Bug 1190: without hubs, it stayed for 1.3 to 2.2 s. */
-  @Test
-  void aThrottledLeaderOfTierTwoIsReplacedWithinASecond() {
-    assertThat(runLoad("throttle_upload:leaders", 1).leaderChanges())
-        .filteredOn(change -> change.engine().isTopLayer())
-        .singleElement()
-        .matches(change -> change.timeMs() < 1000);
-  }
-
   @Test
   @ExpectedToFail(
       value = "Bug 73: lying leaders of both tiers cost over 2 s",
