@@ -68,12 +68,24 @@ class BundleApplicationTest {
       Receipt saved = client.submit(DATA).receipt().join();
       assertThat(saved.getRetryToken().applicationId()).isZero();
 
+      RetryToken unsent = connectClient(cluster, context, 1).prepare(DATA).getRetryToken();
+
       cluster.applyChanges("--protocol-version 5");
       client.refreshFloor().join();
 
+      // Bug 1186: a token without an application counted as the ledger's.
+      TierlogClient restarted = connectClient(cluster, context, 1);
+      assertThat(awaitOutcome(restarted, restarted.retry(unsent, DATA))).isEqualTo("recorded");
       assertThat(awaitOutcome(client, client.retry(saved.getRetryToken(), DATA)))
           .isEqualTo("recorded");
       assertThat(awaitOutcome(client, client.submit(DATA).receipt())).isEqualTo("recorded");
+
+      cluster.applyChanges("--built-in-ledger");
+      TierlogClient ledgerClient = connectClient(cluster, context, 2);
+      assertThat(awaitOutcome(client, client.submit(DATA).receipt()))
+          .isEqualTo("wrong_application");
+      assertThat(awaitOutcome(ledgerClient, ledgerClient.submit(DATA).receipt()))
+          .isEqualTo("malformed");
     }
   }
 }

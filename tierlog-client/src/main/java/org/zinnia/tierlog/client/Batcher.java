@@ -129,7 +129,7 @@ final class Batcher {
 
   /** The client calls it once, when it has proven the latest configuration. */
   synchronized void addStreams(List<Integer> streamNumbers) {
-    applicationId = cluster.getConfiguration().application().computeId();
+    applicationId = cluster.getConfiguration().computeApplicationId();
     streamNumbers.forEach(number -> streams.put(number, new StreamState(number)));
   }
 

@@ -15,9 +15,9 @@ import org.zinnia.tierlog.protocol.log.BundleHeader;
  *     for, also in a retry
  */
 public record RetryToken(InstructionId id, long writerId, long applicationId) {
-  /** Creates a token for the built-in ledger. */
+  /** Creates a token that names no application. */
   public RetryToken(InstructionId id, long writerId) {
-    this(id, writerId, ApplicationSpec.LEDGER_ID);
+    this(id, writerId, ApplicationSpec.UNNAMED_ID);
   }
 
   /**
@@ -34,7 +34,7 @@ public record RetryToken(InstructionId id, long writerId, long applicationId) {
         InstructionId.parse(String.join(":", fields.subList(0, 3))),
         HexFormat.fromHexDigitsToLong(fields.get(3)),
         fields.size() == 4
-            ? ApplicationSpec.LEDGER_ID
+            ? ApplicationSpec.UNNAMED_ID
             : HexFormat.fromHexDigitsToLong(fields.get(4)));
   }
 
@@ -51,7 +51,7 @@ public record RetryToken(InstructionId id, long writerId, long applicationId) {
     return id
         + ":"
         + HexFormat.of().toHexDigits(writerId)
-        + (applicationId == ApplicationSpec.LEDGER_ID
+        + (applicationId == ApplicationSpec.UNNAMED_ID
             ? ""
             : ":" + HexFormat.of().toHexDigits(applicationId));
   }

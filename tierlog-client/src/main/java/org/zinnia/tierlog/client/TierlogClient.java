@@ -224,7 +224,7 @@ public final class TierlogClient implements AutoCloseable {
             ? new RetryToken(
                 firstToken.id(),
                 firstToken.writerId(),
-                cluster.getConfiguration().application().computeId())
+                cluster.getConfiguration().computeApplicationId())
             : firstToken;
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
     List<CompletableFuture<Receipt>> receipts =

@@ -194,8 +194,8 @@ public final class ApplicationMachine implements StateMachine {
     ApplicationSpec recorded = configuration.application();
     ApplicationSpec running = Objects.requireNonNullElse(override, recorded);
     return configuration.version() < ProtocolVersion.BUNDLE_APPLICATIONS
-        || applicationId == running.computeId()
-        || (applicationId == recorded.computeId()
+        || applicationId == configuration.computeApplicationId(running)
+        || (applicationId == configuration.computeApplicationId()
             && recorded.jarSha256() != null
             && running.jarSha256() != null);
   }

@@ -145,7 +145,14 @@ class ApplicationReplayTest {
     machine.overrideApplication(createSpec(retroactive));
     machine.beginBlock(1, 0, 1);
     BundleHeader header =
-        new BundleHeader(new StreamId(0, 0), 0, 0, 0, 1, Hash.ZERO, createSpec(signed).computeId());
+        new BundleHeader(
+            new StreamId(0, 0),
+            0,
+            0,
+            0,
+            1,
+            Hash.ZERO,
+            Configuration.createFirst(founding).computeApplicationId(createSpec(signed)));
 
     assertThat(machine.executeRun(0, header, List.of(Bytes.EMPTY))).containsExactly(expectedCode);
   }

@@ -43,8 +43,10 @@ public record ApplicationSpec(
    */
   public static final String DEFAULT_CURRENCY = "default_currency";
 
-  /** The {@link #computeId id} of the built-in ledger. */
-  public static final long LEDGER_ID = 0;
+  /**
+   * The application id of a bundle that names none. See {@link Configuration#computeApplicationId}.
+   */
+  public static final long UNNAMED_ID = 0;
 
   public static final ApplicationSpec DEFAULT = new ApplicationSpec(Map.of());
 
@@ -87,11 +89,6 @@ public record ApplicationSpec(
   public @Nullable String findDefaultCurrency() {
     String code = settings.getOrDefault(DEFAULT_CURRENCY, "");
     return jarSha256 == null && code.matches("[A-Za-z]{3}") ? code.toUpperCase(Locale.ROOT) : null;
-  }
-
-  /** Returns the number by which a bundle names this application, whatever its settings. */
-  public long computeId() {
-    return jarSha256 == null ? LEDGER_ID : jarSha256.word0() == LEDGER_ID ? 1 : jarSha256.word0();
   }
 
   /** Names the application for an operator. */

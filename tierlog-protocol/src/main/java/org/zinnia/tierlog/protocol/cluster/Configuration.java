@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
  * What governance can change: the genesis with every {@link ConfigurationChange} so far applied to
@@ -19,6 +20,8 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * @param version the {@link ProtocolVersion} in effect
  * @param memberships indexed by member id. A removed member keeps its entry, so ids are never
  *     reused.
+ * @param unnamedJarSha256 the jar that ran last before {@link ProtocolVersion#BUNDLE_APPLICATIONS},
+ *     or null if the ledger did, or nothing
  */
 public record Configuration(
     long number,
@@ -27,7 +30,10 @@ public record Configuration(
     Parameters parameters,
     List<Membership> memberships,
     ApplicationSpec application,
-    ObserverRegistry observers) {
+    ObserverRegistry observers,
+    @Nullable Hash unnamedJarSha256) {
+  private static final long NAMED_LEDGER_ID = -1;
+
   public Configuration {
     long voterCount =
         memberships.stream().filter(entry -> entry.role() == Membership.Role.VOTER).count();
@@ -83,7 +89,8 @@ public record Configuration(
         parameters,
         memberships,
         application,
-        ObserverRegistry.EMPTY);
+        ObserverRegistry.EMPTY,
+        version < ProtocolVersion.BUNDLE_APPLICATIONS ? application.jarSha256() : null);
   }
 
   public static Configuration createFirst(Genesis genesis) {
@@ -150,7 +157,8 @@ public record Configuration(
         parameters,
         memberships,
         application,
-        observers.applyRecord(record, timestampMs, parameters));
+        observers.applyRecord(record, timestampMs, parameters),
+        unnamedJarSha256);
   }
 
   private Configuration promoteLearner(int id) {
@@ -158,7 +166,14 @@ public record Configuration(
     List<Membership> next = new ArrayList<>(memberships);
     next.set(id, next.get(id).promoteToVoter());
     return new Configuration(
-        number, version, committeeCount, parameters, next, application, observers);
+        number,
+        version,
+        committeeCount,
+        parameters,
+        next,
+        application,
+        observers,
+        unnamedJarSha256);
   }
 
   /**
@@ -211,17 +226,41 @@ public record Configuration(
         "the proposal sets protocol version %s, but the next one is %d",
         String.valueOf(nextVersion),
         version + 1);
+    int resultingVersion = Objects.requireNonNullElse(nextVersion, version);
+    ApplicationSpec nextApplication =
+        Objects.requireNonNullElse(proposal.application(), application);
     return new Configuration(
         number + 1,
-        Objects.requireNonNullElse(nextVersion, version),
+        resultingVersion,
         proposal.committeeCount(),
         proposal.parameters(),
         next,
-        Objects.requireNonNullElse(proposal.application(), application),
+        nextApplication,
         observers.applyProposal(
             proposal,
             /* refillsBuckets= */ version >= ProtocolVersion.RECORD_LIMIT_REFILL
-                && proposal.parameters().epochDurationMs() != parameters.epochDurationMs()));
+                && proposal.parameters().epochDurationMs() != parameters.epochDurationMs()),
+        resultingVersion < ProtocolVersion.BUNDLE_APPLICATIONS
+            ? nextApplication.jarSha256()
+            : unnamedJarSha256);
+  }
+
+  /** Returns the number by which a bundle names {@link #application}. */
+  public long computeApplicationId() {
+    return computeApplicationId(application);
+  }
+
+  /**
+   * Returns the number by which a bundle names {@code spec}, whatever its settings. Bundles and
+   * tokens from before {@link ProtocolVersion#BUNDLE_APPLICATIONS} name none, and keep their
+   * meaning.
+   */
+  public long computeApplicationId(ApplicationSpec spec) {
+    Hash jarSha256 = spec.jarSha256();
+    if (Objects.equals(jarSha256, unnamedJarSha256)) {
+      return ApplicationSpec.UNNAMED_ID;
+    }
+    return jarSha256 == null ? NAMED_LEDGER_ID : jarSha256.word0() == 0 ? 1 : jarSha256.word0();
   }
 
   /**

@@ -76,8 +76,7 @@ public final class Bundle implements Encodable {
   public static BundleHeader createHeader(
       Epoch epoch, StreamId stream, long firstSequence, List<Bytes> instructions) {
     return createHeader(stream, BundleHeader.getRequiredTerm(epoch), firstSequence, 0, instructions)
-        .withApplication(
-            epoch.getConfiguration().application().computeId(), epoch.getConfiguration());
+        .withApplication(epoch.getConfiguration().computeApplicationId(), epoch.getConfiguration());
   }
 
   /** Computes the header that {@link #assemble} needs a signature of, for the built-in ledger. */
@@ -95,7 +94,7 @@ public final class Bundle implements Encodable {
   public static Bundle assemble(
       BundleHeader header, int keyIndex, Bytes signature, List<Bytes> instructions) {
     int size =
-        OVERHEAD_BYTES + (header.applicationId() == ApplicationSpec.LEDGER_ID ? 0 : Long.BYTES);
+        OVERHEAD_BYTES + (header.applicationId() == ApplicationSpec.UNNAMED_ID ? 0 : Long.BYTES);
     for (Bytes instruction : instructions) {
       size += Integer.BYTES + instruction.getLength();
     }

@@ -24,9 +24,9 @@ import org.zinnia.tierlog.protocol.merkle.LeafKind;
  * @param writerId tells apart writers that assign the same identifiers to equal bytes. If the
  *     bundle {@link #hasGeneration}, it is the writer's generation.
  * @param root the Merkle root of the instructions, as {@link LeafKind#INSTRUCTION} leaves
- * @param applicationId the {@link ApplicationSpec#computeId id} of the only application that may
- *     execute the instructions. Before {@link ProtocolVersion#BUNDLE_APPLICATIONS} it is always the
- *     ledger's, and has no effect.
+ * @param applicationId the {@link Configuration#computeApplicationId id} of the only application
+ *     that may execute the instructions. Before {@link ProtocolVersion#BUNDLE_APPLICATIONS} it is
+ *     always {@link ApplicationSpec#UNNAMED_ID}, and has no effect.
  */
 public record BundleHeader(
     StreamId stream,
@@ -45,11 +45,11 @@ public record BundleHeader(
     Checks.checkRange("firstSequence", firstSequence, 0, Limits.MAX_COUNTER);
     Checks.checkRange("instructionCount", instructionCount, 1, Limits.MAX_BUNDLE_INSTRUCTIONS);
     Checks.checkArgument(
-        term != NO_TERM || applicationId == ApplicationSpec.LEDGER_ID,
+        term != NO_TERM || applicationId == ApplicationSpec.UNNAMED_ID,
         "a bundle without a term cannot name a jar");
   }
 
-  /** Creates a header for the built-in ledger. */
+  /** Creates a header that names no application. */
   public BundleHeader(
       StreamId stream,
       long term,
@@ -57,12 +57,12 @@ public record BundleHeader(
       long writerId,
       int instructionCount,
       Hash root) {
-    this(stream, term, firstSequence, writerId, instructionCount, root, ApplicationSpec.LEDGER_ID);
+    this(stream, term, firstSequence, writerId, instructionCount, root, ApplicationSpec.UNNAMED_ID);
   }
 
   /**
    * Returns this header with {@code id} as its application, if {@code configuration} has a format
-   * for that, and else with the ledger's.
+   * for that, and else with none.
    */
   public BundleHeader withApplication(long id, Configuration configuration) {
     return new BundleHeader(
@@ -72,7 +72,7 @@ public record BundleHeader(
         writerId,
         instructionCount,
         root,
-        term == NO_TERM ? ApplicationSpec.LEDGER_ID : selectApplicationId(id, configuration));
+        term == NO_TERM ? ApplicationSpec.UNNAMED_ID : selectApplicationId(id, configuration));
   }
 
   /**
@@ -82,7 +82,7 @@ public record BundleHeader(
   public static long selectApplicationId(long id, Configuration configuration) {
     return configuration.version() >= ProtocolVersion.BUNDLE_APPLICATIONS
         ? id
-        : ApplicationSpec.LEDGER_ID;
+        : ApplicationSpec.UNNAMED_ID;
   }
 
   public static BundleHeader decode(Decoder decoder) {

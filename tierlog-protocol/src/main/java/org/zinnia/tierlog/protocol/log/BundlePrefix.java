@@ -25,13 +25,13 @@ record BundlePrefix(StreamId stream, long term, long applicationId) implements E
     int secondWord = decoder.readInt();
     if ((firstWord & TERM_FLAG) == 0) {
       return new BundlePrefix(
-          new StreamId(firstWord, secondWord), BundleHeader.NO_TERM, ApplicationSpec.LEDGER_ID);
+          new StreamId(firstWord, secondWord), BundleHeader.NO_TERM, ApplicationSpec.UNNAMED_ID);
     }
-    long applicationId = ApplicationSpec.LEDGER_ID;
+    long applicationId = ApplicationSpec.UNNAMED_ID;
     if ((firstWord & JAR_FLAG) != 0) {
       applicationId = decoder.readLong();
       Checks.checkArgument(
-          applicationId != ApplicationSpec.LEDGER_ID, "the application id of a jar is 0");
+          applicationId != ApplicationSpec.UNNAMED_ID, "a named application has the id 0");
     }
     return new BundlePrefix(
         new StreamId(
@@ -48,7 +48,7 @@ record BundlePrefix(StreamId stream, long term, long applicationId) implements E
       return;
     }
     int firstWord = TERM_FLAG | (stream.member() << Short.SIZE) | stream.stream();
-    if (applicationId == ApplicationSpec.LEDGER_ID) {
+    if (applicationId == ApplicationSpec.UNNAMED_ID) {
       encoder.writeInt(firstWord).writeInt((int) term);
     } else {
       encoder.writeInt(firstWord | JAR_FLAG).writeInt((int) term).writeLong(applicationId);
