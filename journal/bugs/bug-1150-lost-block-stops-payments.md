@@ -9,6 +9,7 @@ A loss may be an archive's outage, so it probes each range every 20 s. A writer 
 
 **A miss.** The model answers at once. On real processes the gateway first repeated the read ten times, for a minute each, and was not ready after 400 s. One such read for each attempt still took minutes for each stream, as an independent model tester showed.
 Now only the first read has the full timeout, all streams are probed together, and the question whether a record is pruned no longer reads that record.
+On four busy cores, in one run each, a new table was ready after 81 s with the first writer's start lost, and after 191 s with 16 payments on several streams lost.
 
 That tester also saw a table cleared right after a skip. A caller's feed had raised the floor but not the certified time, so the anchor seemed to be of a longer log. The time is now refreshed after the floor is read. No test covers either change.
 

@@ -6,6 +6,8 @@ Fixed. **Found by** an independent model tester, on real processes. At 100 ms a 
 
 **Fix.** The writer seals no bundle below 256 KiB while the event loop has not passed the last one. A limit on unanswered bundles was rejected, since the right number depends on the log's latency.
 
+The same load then had a median latency of 0.3 to 0.5 s, in one run.
+
 **What remains.** Signing still holds the event loop, so each read can wait for a signature.
 
 **Cost.** A payment can wait one more linger period while the event loop is busy, which was not measured.
