@@ -48,3 +48,5 @@ are duplicates, and the log saves 9 MB/s. The backlog of 60 MB alone thus takes 
 ## On machines
 
 On 120 machines, `ee75413c` needed 6.6 s after a split and 8.5 s after a power cut. [The last seconds of a failover](../failover-tails.md#what-is-still-missed-and-why) has the causes.
+
+Other queue weights, and rates that do not fall after a restart, were [measured and not kept](../failover-attempts.md#after-an-outage).

@@ -58,3 +58,5 @@ waits there for a second lying leader, and only then reaches an honest one.
 ## What remains at `a2651b43`
 
 Bugs 820 to 823 were four further causes. [The last seconds of a failover](../failover-tails.md) has their gains, and the causes of what is still missed.
+
+Hedging during a stall, an earlier backoff, a schedule without the leader region and a resignation without hubs were [measured and not kept](../failover-attempts.md).

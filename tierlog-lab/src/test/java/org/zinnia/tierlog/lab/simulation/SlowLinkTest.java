@@ -129,7 +129,7 @@ class SlowLinkTest {
 
   @Test
   @ExpectedToFail(
-      value = "Bug 1191: the chunks of a large instruction delay the commits on a slow link",
+      value = "Bug 1191: chunks below the minimum speed of 1 MB/s do not count as progress",
       withExceptions = AssertionError.class)
   void oneLargeInstructionDeposesNoLeader() {
     Cluster cluster =
