@@ -20,6 +20,9 @@ A JVM has these data or lacks them as a whole, and one process executes the hist
 | Rewrite the jar's calls while loading it, so that they throw | Not tried. It would miss the JDK's own look-ups, as for the `encoding` of an XML declaration |
 | Refuse constant names, and let the scanner report computed ones | Chosen |
 
+**Two later finds** of an independent model tester, both fixed. The scanner missed `Locale.Builder.setRegion` and method references. Version 4's context loader had the platform loader as its parent,
+so `audit` failed a jar that had found the JDK's tools as services. The tester also judged the adapted script weaker, since it compares no outcomes on a cluster.
+
 **Still open.** A name that comes from an instruction, a setting or a resource can work on a whole JDK and fail on the tarball. A replica on the other kind of runtime than the quorum then exits with `execution diverged`.
 
 **Tests.** `JarEnvironmentTest`. Its three expected failures became tests through a jar's outcomes, since the factory is now a wrapper. The one that required the two modules in the tarball

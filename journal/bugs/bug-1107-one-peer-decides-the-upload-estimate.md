@@ -1,6 +1,6 @@
 # Bug 1107: one peer decided the estimate of the upload
 
-**Found by** an independent model tester, on real processes with one patched observer. **Fixed.**
+**Found by** an independent model tester, on real processes with one patched observer. **Fixed** for a peer that asks for data. **Open** for a liar that is the only receiver of a replica's large batches.
 
 **How it showed.** At a light load, one observer lowered every voter's estimate to about 125 kB/s, and an emptied voter was not ready after 93 s. Payments went on.
 
@@ -16,6 +16,6 @@ Liars that are most of a replica's busy peers, or the only ones that it pushes b
 | Lower the estimate only on the word of more than `f` voters | A relay of a large cluster sends batches to far fewer |
 | Ignore a single large sample | Two liars defeat that, and a relay with one receiver would no longer notice a queue |
 
-**Tests.** `DelayProbeTest`. Its case of a pulled chunk failed before the second fix. The expected failure of `EgressSchedulerTest` told the scheduler directly that the liar's transfers were large, and now tells it what `DelayProbe` does.
+**Tests.** `DelayProbeTest`. Its case of a pulled chunk failed before the second fix. The expected failure of `EgressSchedulerTest` stays for pushed batches. It had first been replaced, which an independent model tester judged weaker.
 
 **Cost.** Behind a fair queue, a replica whose only large transfers go to observers may overestimate its upload until it sends batches. That was not measured.

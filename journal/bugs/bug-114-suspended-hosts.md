@@ -1,6 +1,7 @@
 # Bug 114: the log waited five minutes after its hosts were suspended
 
-**The hidden pause is a limit** since 0.4.0. `LogTimeTest.afterAHiddenPauseNothingIsBackdatedAndMoreThanFRestartsResumeTheLog` replaces both expected failures.
+**The hidden pause is open.** Release 0.4.0 called it a limit, and replaced both expected failures by `LogTimeTest.afterAHiddenPauseNothingIsBackdatedAndMoreThanFRestartsResumeTheLog`.
+That of three minutes is restored. The argument below shows only that no timestamp is right, and not that ordering must stop: a block could carry an interval, and hold back only the transfers whose expiry is inside it. That is untried.
 
 **Found by** an independent model tester. Three of four hosts were suspended for 130 s. The log resumed after 300 s, against 1 s before the fix of bug 6.
 

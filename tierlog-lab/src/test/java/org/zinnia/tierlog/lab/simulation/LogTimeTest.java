@@ -165,6 +165,18 @@ class LogTimeTest {
         .isLessThan(getTrueTimeMs() + MAX_DRIFT_MS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 114: a pause that the monotonic clocks do not count looks like a step",
+      withExceptions = AssertionError.class)
+  void theLogResumesAtOnceAfterHypervisorsHavePausedAllHosts() {
+    setAllSkewsMs(3 * MINUTE_MS);
+    SimulatedClient client = addClient(leader);
+    runFor(5000);
+
+    assertThat(client.getSavedCount()).isPositive();
+  }
+
   /** Bug 114: a pause that the monotonic clocks do not count looks like a wrong step. */
   @ParameterizedTest
   @ValueSource(ints = {3, 60})

@@ -26,33 +26,36 @@ public final class ReplicaLibraries {
     return GATEWAY_LIBRARY.matcher(location).find();
   }
 
+  /** The host's loader is its parent, since a service look-up finds modules through the parents. */
   private static final class FilteringLoader extends ClassLoader {
-    private final ClassLoader hostLoader = ReplicaLibraries.class.getClassLoader();
-
     FilteringLoader() {
-      super(ClassLoader.getPlatformClassLoader());
+      super(ReplicaLibraries.class.getClassLoader());
     }
 
     @Override
-    protected Class<?> findClass(String name) throws ClassNotFoundException {
-      if (findResource(name.replace('.', '/') + ".class") == null) {
+    protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+      URL location = super.getResource(name.replace('.', '/') + ".class");
+      if (location != null && isInGatewayLibrary(location.toString())) {
         throw new ClassNotFoundException(name);
       }
-      return hostLoader.loadClass(name);
+      return super.loadClass(name, resolve);
     }
 
     @Override
-    protected @Nullable URL findResource(String name) {
+    public @Nullable URL getResource(String name) {
       return listResources(name).stream().findFirst().orElse(null);
     }
 
     @Override
-    protected Enumeration<URL> findResources(String name) {
+    public Enumeration<URL> getResources(String name) {
       return Collections.enumeration(listResources(name));
     }
 
     private List<URL> listResources(String name) {
-      return hostLoader.resources(name).filter(url -> !isInGatewayLibrary(url.toString())).toList();
+      return getParent()
+          .resources(name)
+          .filter(url -> !isInGatewayLibrary(url.toString()))
+          .toList();
     }
   }
 }

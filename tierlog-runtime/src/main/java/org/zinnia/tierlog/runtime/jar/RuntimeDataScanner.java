@@ -5,11 +5,16 @@ import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -34,7 +39,7 @@ public final class RuntimeDataScanner {
           new Lookup(
               "locale",
               Pattern.compile(
-                  "java/util/Locale(\\.(<init>|of|forLanguageTag)|\\$Builder\\.setLanguage\\w*)\\(.*"),
+                  "java/util/Locale(\\.(<init>|of|forLanguageTag)|\\$Builder\\.set(?!Locale\\()\\w+)\\(.*"),
               IS_PORTABLE_LOCALE),
           new Lookup(
               "charset",
@@ -90,29 +95,38 @@ public final class RuntimeDataScanner {
         && !IS_PORTABLE_LOCALE.test(field.name().stringValue())) {
       findings.add(describeConstant("locale", field.name().stringValue()));
     } else if (instruction instanceof InvokeInstruction call) {
-      MemberRefEntry target = call.method();
-      String name = target.owner().asInternalName() + "." + target.name().stringValue();
-      for (Lookup lookup : LOOKUPS) {
-        if (!lookup.signature().matcher(name + target.type().stringValue()).matches()) {
-          continue;
+      scanCall(call.method(), constants, findings);
+    } else if (instruction instanceof InvokeDynamicInstruction call) {
+      for (var argument : call.invokedynamic().bootstrap().arguments()) {
+        if (argument instanceof MethodHandleEntry handle) {
+          scanCall(handle.reference(), List.of(), findings);
         }
-        int nameCount =
-            (int)
-                call.typeSymbol().parameterList().stream()
-                    .filter(type -> type.descriptorString().equals("Ljava/lang/String;"))
-                    .count();
-        if (constants.size() < nameCount) {
-          findings.add(
-              new Finding(
-                  "calls %s with a computed name, and Java runtimes differ in their %ss"
-                      .formatted(name, lookup.kind()),
-                  false));
-        } else {
-          constants.subList(constants.size() - nameCount, constants.size()).stream()
-              .filter(lookup.isPortable().negate())
-              .findFirst()
-              .ifPresent(constant -> findings.add(describeConstant(lookup.kind(), constant)));
-        }
+      }
+    }
+  }
+
+  private static void scanCall(
+      MemberRefEntry target, List<String> constants, List<Finding> findings) {
+    String name = target.owner().asInternalName() + "." + target.name().stringValue();
+    String type = target.type().stringValue();
+    for (Lookup lookup : LOOKUPS) {
+      if (!lookup.signature().matcher(name + type).matches()) {
+        continue;
+      }
+      int nameCount =
+          Collections.frequency(
+              MethodTypeDesc.ofDescriptor(type).parameterList(), ConstantDescs.CD_String);
+      if (constants.size() < nameCount) {
+        findings.add(
+            new Finding(
+                "calls %s with a computed name, and Java runtimes differ in their %ss"
+                    .formatted(name, lookup.kind()),
+                false));
+      } else {
+        constants.subList(constants.size() - nameCount, constants.size()).stream()
+            .filter(lookup.isPortable().negate())
+            .findFirst()
+            .ifPresent(constant -> findings.add(describeConstant(lookup.kind(), constant)));
       }
     }
   }

@@ -16,6 +16,7 @@ import java.text.NumberFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,7 @@ class JarEnvironmentTest {
       strings = {
         "context-resource org/junit/jupiter/api/Test.class",
         "class com.sun.source.tree.Tree",
+        "service java.util.spi.ToolProvider",
         "class javax.smartcardio.Card"
       })
   void jarSeesNeitherTheHostsLibrariesNorOptionalModulesFromVersion5On(String instruction)
@@ -160,6 +162,18 @@ class JarEnvironmentTest {
     }
   }
 
+  static final class LocaleByRegion {
+    Object createLocale() {
+      return new Locale.Builder().setLanguage("en").setRegion("DE").build();
+    }
+  }
+
+  static final class ReferencedLookup {
+    Object createLocale() {
+      return Optional.of("de-DE").map(Locale::forLanguageTag);
+    }
+  }
+
   static final class CharsetByName {
     @SuppressWarnings("JdkObsolete")
     String decodeText(byte[] bytes) throws UnsupportedEncodingException {
@@ -181,7 +195,8 @@ class JarEnvironmentTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {LocaleField.class, LocaleByName.class, CharsetByName.class})
+  @ValueSource(
+      classes = {LocaleField.class, LocaleByName.class, LocaleByRegion.class, CharsetByName.class})
   void optionalLocalesAndCharsetsAreRefusedBeforeSigning(Class<?> type) throws IOException {
     Path jar = writeJar(type);
 
@@ -200,9 +215,10 @@ class JarEnvironmentTest {
         .isEqualTo(ApplicationJar.readFile(jar).getHash());
   }
 
-  @Test
-  void scannerReportsAComputedName() throws IOException {
-    assertThat(DeterminismScanner.scanClasses(writeJar(ComputedName.class)))
+  @ParameterizedTest
+  @ValueSource(classes = {ComputedName.class, ReferencedLookup.class})
+  void scannerReportsAComputedName(Class<?> type) throws IOException {
+    assertThat(DeterminismScanner.scanClasses(writeJar(type)))
         .singleElement()
         .asString()
         .contains("computed name");

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The scheduler in virtual time, in front of a FIFO link whose speed it does not know. */
 class EgressSchedulerTest implements EgressScheduler.Timer {
@@ -81,6 +82,19 @@ class EgressSchedulerTest implements EgressScheduler.Timer {
   void aLyingMemberThatAsksForDataAtALightLoadHasNoEffect() {
     falseDelaysNs.put(0, 1000 * MS);
     largeReceiverCount = 0;
+    startFollowers(0, 4);
+    runLoad(10, 0.01);
+
+    assertThat(runLoad(20, 0.01).backgroundShare()).isGreaterThan(0.5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1107: a member that alone gets large pushed batches decides their median",
+      withExceptions = AssertionError.class)
+  void aLyingMemberThatAloneGetsLargeTransfersHasNoEffect() {
+    falseDelaysNs.put(0, 1000 * MS);
+    largeReceiverCount = 1;
     startFollowers(0, 4);
     runLoad(10, 0.01);
 
