@@ -57,7 +57,7 @@ public final class HealthChecks {
     ReplicaStatus status = replica.getStatus();
     return replica
         .findApplicationFault()
-        .or(() -> checkHistory(status).or(replica::findArchiveFailure).filter(_ -> needsHistory))
+        .or(() -> checkHistory(replica, status).filter(_ -> needsHistory))
         .or(() -> checkDiskLatency(status))
         .or(() -> checkUnsavedInstructions(status));
   }
@@ -112,7 +112,12 @@ public final class HealthChecks {
         : Optional.empty();
   }
 
-  private static Optional<String> checkHistory(ReplicaStatus status) {
+  /** The list of members that may have more says nothing about a failed archive's blocks. */
+  private static Optional<String> checkHistory(MonitoredReplica replica, ReplicaStatus status) {
+    return replica.findArchiveFailure().or(() -> checkBackfill(status));
+  }
+
+  private static Optional<String> checkBackfill(ReplicaStatus status) {
     return status.missingBlockCount() > 0
         ? Optional.of(
             "backfilling: %d blocks of the history are missing; %s"
@@ -152,7 +157,7 @@ public final class HealthChecks {
               + (status.checkpoint().height() == 0 && status.missingBlockCount() == 0
                   ? "; a new cluster waits for all its founders, and a lost disk must not be formatted"
                   : "")
-              + checkHistory(status).map(history -> "; " + history).orElse(""));
+              + checkHistory(replica, status).map(history -> "; " + history).orElse(""));
     }
     if (!status.isLaneActive()) {
       return Optional.of("recovering in lane " + status.lane());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.lang.reflect.RecordComponent;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -14,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,6 +31,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.server.Conditions;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
@@ -98,6 +101,7 @@ class MonitoringServerTest {
             .containsAll(readMetricNames("deploy/alerts.yml"))
             .containsAll(readMetricNames("deploy/grafana-dashboard.json"));
         assertCommitTimeoutFollowsBlockInterval(replica);
+        assertLostBlockDoesNotHideLostArchive(replica);
       }
       // Bug 310: its last commit is recent, but it cannot know what has happened since.
       assertThat(fetchPage("/readyz")).startsWith("503");
@@ -184,6 +188,33 @@ class MonitoringServerTest {
     // Bug 1050: the replica's own status reports a hung disk only after 8 s.
     isDiskHung.set(true);
     assertThat(HealthChecks.confirmReadiness(proxy, /* needsHistory= */ false)).isPresent();
+  }
+
+  /** Bug 1220: "no member has more of them" permits discarding another member's disk. */
+  private static void assertLostBlockDoesNotHideLostArchive(MonitoredReplica replica)
+      throws ReflectiveOperationException {
+    ReplicaStatus current = replica.getStatus();
+    List<Object> fields = new ArrayList<>();
+    for (RecordComponent field : ReplicaStatus.class.getRecordComponents()) {
+      fields.add(
+          field.getName().equals("missingBlockCount") ? 1 : field.getAccessor().invoke(current));
+    }
+    Object status = ReplicaStatus.class.getConstructors()[0].newInstance(fields.toArray());
+    MonitoredReplica proxy =
+        (MonitoredReplica)
+            Proxy.newProxyInstance(
+                MonitoredReplica.class.getClassLoader(),
+                new Class<?>[] {MonitoredReplica.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getStatus" -> status;
+                      case "findArchiveFailure" -> Optional.of("the archive is lost");
+                      default -> method.invoke(replica, arguments);
+                    });
+
+    assertThat(HealthChecks.checkReadiness(proxy, current.caughtUpAtMs()).orElseThrow())
+        .contains("the archive is lost")
+        .doesNotContain("more of them");
   }
 
   private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
