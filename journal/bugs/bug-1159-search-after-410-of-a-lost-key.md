@@ -8,4 +8,5 @@ The advice is corrected. **Found by** an independent model tester, on real proce
 
 **What remains.** A caller that follows the advice of 0.4.0 can still pay twice. Ordering a record that bars each refused key would prevent that, but also the retry once the keys are found. It was not built.
 
-**Test.** `DatedKeysApiTest.refusesSingleRequestsOverHttp` checks the text for a cutoff.
+**Test.** `DatedKeysApiTest.refusesSingleRequestsOverHttp` checks the text for a cutoff, and `WriterRouterTest.doesNotCallAKeyUnusableThatMayOnlyBeLost` that for a gap.
+The tester's script follows the earlier advice. A copy that gives the request an expiry, and waits for it, pays the trade once.

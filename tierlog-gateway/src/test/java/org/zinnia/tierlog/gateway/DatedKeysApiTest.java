@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
@@ -153,6 +155,15 @@ class DatedKeysApiTest {
     assertThat(IsoFiles.postFile(standby, mixed))
         .extracting(status -> status.getTxSts())
         .containsExactly("PDNG", "ACSC");
+    try (TierlogClient client = fixture.connectClient(1)) {
+      client.refreshFloor().join();
+      assertThat(client.readRange(0, Integer.MAX_VALUE).join().entries())
+          .extracting(
+              entry ->
+                  GatewayRecord.parse(entry.instruction()).map(GatewayRecord::findKey).orElse(""))
+          .contains("beside")
+          .containsOnlyOnce(FORGOTTEN_KEY);
+    }
   }
 
   /** Bug 1029. */

@@ -3,15 +3,19 @@ package org.zinnia.tierlog.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableSortedMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
+import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -77,6 +81,16 @@ class WriterRouterTest {
     assertThat(submitPayment().status()).isEqualTo(Status.REPLAYED);
   }
 
+  /** Bug 1159: a gateway without the gap can still accept the key. */
+  @Test
+  void doesNotCallAKeyUnusableThatMayOnlyBeLost() {
+    long deadlineNs = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+
+    assertThatThrownBy(() -> router.findPayments(List.of("a"), deadlineNs))
+        .hasMessageContaining("first wait until that request has expired")
+        .hasMessageNotContaining("is below the cutoff");
+  }
+
   private SubmitResult submitPayment() {
     return router
         .submitPayments(List.of(PAYMENT), System.nanoTime() + Duration.ofMinutes(1).toNanos())
@@ -121,7 +135,8 @@ class WriterRouterTest {
 
     @Override
     public CompletableFuture<FoundPayments> findPayments(List<String> keys) {
-      throw new UnsupportedOperationException();
+      KeyGap gap = new KeyGap(FLOOR, 0, Map.of(256L, 1L), ImmutableSortedMap.of());
+      return CompletableFuture.completedFuture(new FoundPayments(Map.of(), 0, Optional.of(gap)));
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.gateway.v1.AccountBalances;
 import org.zinnia.tierlog.gateway.v1.GetBalanceResponse;
 import org.zinnia.tierlog.gateway.v1.GetStatementResponse;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
@@ -34,6 +35,17 @@ class MessagesTest {
             Limits.MAX_COUNTER,
             Outcome.RESERVATION_MISMATCH.toOutcomeCode(),
             null);
+    // Only this outcome has a term.
+    PaymentState reservation =
+        new PaymentState(
+            state.idempotencyKey(),
+            state.id(),
+            state.index(),
+            Outcome.RESERVED.toOutcomeCode(),
+            Term.MAX_NUMBER);
+    PaymentStates reservations =
+        new PaymentStates(
+            Collections.nCopies(20_000, reservation), List.of(), List.of(), Instant.EPOCH, null);
     PaymentStates states =
         new PaymentStates(
             Collections.nCopies(20_000, state), List.of(), List.of(), Instant.EPOCH, null);
@@ -45,6 +57,8 @@ class MessagesTest {
             .setCurrency("EUR")
             .build();
 
+    assertThat(Messages.encodeStates(reservations).getSerializedSize())
+        .isLessThanOrEqualTo(4 << 20);
     assertThat(Messages.encodeStates(states).getSerializedSize()).isLessThanOrEqualTo(4 << 20);
     assertThat(
             GetStatementResponse.newBuilder()

@@ -12,8 +12,9 @@ import io.grpc.netty.NettyChannelBuilder;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.gateway.access.AccessControl;
 import org.zinnia.tierlog.gateway.api.Admission;
 import org.zinnia.tierlog.gateway.api.ApiException;
@@ -24,14 +25,16 @@ import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
 @Timeout(60)
 class UploadAdmissionTest {
   /** Bug 53: a request was charged only once it had arrived completely. */
-  @Test
-  void refusesUnfinishedUploadsBeyondTheBoundUntilOthersEnd() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"GetPayment", "SubmitPayments"})
+  void refusesUnfinishedUploadsBeyondTheBoundUntilOthersEnd(String operation) throws Exception {
     Admission admission = new Admission();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     var request = GetPaymentRequest.newBuilder().setIdempotencyKey("k".repeat(4_000_000)).build();
     // gRPC sends the message of a unary call only with its end.
     var method =
         GatewayGrpc.getGetPaymentMethod().toBuilder()
+            .setFullMethodName(GatewayGrpc.SERVICE_NAME + "/" + operation)
             .setType(MethodDescriptor.MethodType.CLIENT_STREAMING)
             .build();
     CompletableFuture<Status> firstStatus = new CompletableFuture<>();
@@ -58,14 +61,14 @@ class UploadAdmissionTest {
       } finally {
         channel.shutdownNow();
       }
-      while (!isUnused(admission)) {
+      while (!isUnused(admission, operation)) {
         Thread.sleep(10);
       }
     }
   }
 
-  private static boolean isUnused(Admission admission) {
-    try (Quota.Lease lease = admission.createLease("GetPayment")) {
+  private static boolean isUnused(Admission admission, String operation) {
+    try (Quota.Lease lease = admission.createLease(operation)) {
       lease.acquireMore(64 << 20);
       return true;
     } catch (ApiException _) {
