@@ -146,7 +146,9 @@ final class EventCopies {
   }
 
   private Group writeGroup(List<FeedLeaf> leaves) {
-    if (groupCount == EventFile.MAX_GROUPS || byteCount >= EventFile.TARGET_BYTES) {
+    if (groupCount == EventFile.MAX_GROUPS
+        || byteCount >= EventFile.TARGET_BYTES
+        || getFile(lastFileNumber).isShorterThan(byteCount)) {
       lastFileNumber++;
       groupCount = 0;
       byteCount = EventFile.FIRST_GROUP_OFFSET;

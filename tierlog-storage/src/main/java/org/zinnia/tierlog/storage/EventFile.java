@@ -71,6 +71,11 @@ record EventFile(Disk disk, FilePart part) {
     return part.getName();
   }
 
+  /** A write would create a deleted file again, which hides its loss from the checks. */
+  boolean isShorterThan(long byteCount) {
+    return disk.getSize(getName()) < byteCount;
+  }
+
   /** Writes a group at {@code offset}, and returns the offset that follows it. */
   long writeGroup(
       int groupIndex,

@@ -300,7 +300,8 @@ final class EventFiles implements EventStore {
         if (file == null
             || groupCount == EventFile.MAX_GROUPS
             || byteCount >= EventFile.TARGET_BYTES
-            || !catalog.containsHeight(file.part().number())) {
+            || !catalog.containsHeight(file.part().number())
+            || file.isShorterThan(byteCount)) {
           file = new EventFile(disk, height);
           groupCount = 0;
           byteCount = EventFile.FIRST_GROUP_OFFSET;

@@ -150,6 +150,26 @@ class EventFilesTest {
     assertThat(listUnavailableHeights()).isEmpty();
   }
 
+  /** Bug 1221: the next append created the file again, without its first group. */
+  @Test
+  void noticesTheDeletionOfTheFileThatIsBeingAppendedTo() {
+    EventStore.Writer writer = store.openWriter(0);
+    for (int height = 1; height <= 20; height++) {
+      List<MerkleAccumulator> feed = feeds.get(height);
+      writer.appendEvents(
+          height, leaves.get(height), MEMBER_COUNT, member -> feed.get(member).leafCount());
+      if (height == 10) {
+        disk.listFiles().stream()
+            .filter(name -> name.matches("events-\\d+"))
+            .forEach(disk::deleteFile);
+      }
+    }
+
+    store.checkFiles();
+
+    assertThat(store.getGaps().isScanDue()).isTrue();
+  }
+
   private void finishScan() {
     while (store.getGaps().isScanDue()) {
       store.scanNextFile();
