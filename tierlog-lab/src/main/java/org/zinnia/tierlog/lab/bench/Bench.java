@@ -125,8 +125,7 @@ public final class Bench {
     try (Recorder recorder =
             new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
         Readers readers = new Readers(clock, history);
-        LeaderWatcher leaders =
-            new LeaderWatcher(statusClient, clients.getEpochs(), lab.getMemberCount(), clock)) {
+        LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
       leaders.addSampler(
           () ->
               epochs.recordEpoch(clients.getVerifier().listBoundaries().size(), clock.getNowUs()));

@@ -4,15 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
- * Finds the deposed leaders, without deliberate transfers, in the statuses of several replicas. Any
- * of them may lag or lie, so a leader is one that most of them name. Thread-safe.
+ * Finds the deposed leaders in the statuses of several replicas. Any of them may lag or lie, so a
+ * leader is one that most of them name. Thread-safe.
  */
 final class LeaderHistory {
   private static final long MAX_SAMPLE_AGE_US = 2_000_000;
@@ -26,14 +22,7 @@ final class LeaderHistory {
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
   private final Map<Integer, Sample> samplesByReplica = new HashMap<>();
   private final Map<Integer, Leadership> leadershipsByLane = new HashMap<>();
-  private final LongFunction<@Nullable Epoch> epochFinder;
-  private final Map<Integer, Long> startTimesUsByLane = new HashMap<>();
   private long epoch;
-
-  /** In an epoch that {@code epochFinder} does not know, transfers count as depositions. */
-  LeaderHistory(LongFunction<@Nullable Epoch> epochFinder) {
-    this.epochFinder = epochFinder;
-  }
 
   synchronized void addSample(int replica, GetStatusResponse status, long nowUs) {
     samplesByReplica.put(replica, new Sample(status, nowUs));
@@ -73,26 +62,9 @@ final class LeaderHistory {
     }
     leadershipsByLane.put(lane, next);
     if (lane == TOP_LAYER ? next.round() > previous.round() : next.leader() != previous.leader()) {
-      if (!isTransfer(lane, previous.leader(), next.leader(), nowUs)) {
-        depositions.add(
-            new BenchResult.Deposition(nowUs, lane == TOP_LAYER ? null : lane, previous.leader()));
-      }
-      startTimesUsByLane.put(lane, nowUs);
+      depositions.add(
+          new BenchResult.Deposition(nowUs, lane == TOP_LAYER ? null : lane, previous.leader()));
     }
-  }
-
-  /** Returns whether a better-placed member took over from a leader of long standing. */
-  private boolean isTransfer(int lane, int previousLeader, int leader, long nowUs) {
-    Epoch known = epochFinder.apply(epoch);
-    if (known == null) {
-      return false;
-    }
-    ValidatorSet validators =
-        lane == TOP_LAYER ? known.getValidators() : known.getCommittees().get(lane);
-    Long startUs = startTimesUsByLane.get(lane);
-    long minTenureUs = 1000 * known.getTiming().computeTransferDelayMs() - MAX_SAMPLE_AGE_US;
-    return validators.isPreferredLeader(leader, previousLeader)
-        && (startUs == null || nowUs - startUs >= minTenureUs);
   }
 
   private static Leadership getLeadership(GetStatusResponse status, int lane) {

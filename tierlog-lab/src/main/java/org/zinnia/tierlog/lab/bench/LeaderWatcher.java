@@ -5,7 +5,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Samples the leaders of both tiers during a run, from the status of a few replicas in turn. */
 final class LeaderWatcher implements AutoCloseable {
@@ -16,15 +15,11 @@ final class LeaderWatcher implements AutoCloseable {
   private final TierlogClient client;
   private final int memberCount;
   private final RunClock clock;
-  private final LeaderHistory history;
+  private final LeaderHistory history = new LeaderHistory();
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private int sampleCount;
 
-  LeaderWatcher(TierlogClient client, EpochChain epochs, int memberCount, RunClock clock) {
-    this.history =
-        new LeaderHistory(
-            number ->
-                number <= epochs.getLatestEpoch().getNumber() ? epochs.getEpoch(number) : null);
+  LeaderWatcher(TierlogClient client, int memberCount, RunClock clock) {
     this.client = client;
     this.memberCount = memberCount;
     this.clock = clock;

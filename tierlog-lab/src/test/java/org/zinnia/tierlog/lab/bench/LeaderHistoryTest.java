@@ -4,19 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.lab.simulation.LoadScenario;
-import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
-import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
-import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 class LeaderHistoryTest {
-  private Epoch epoch;
-  private final LeaderHistory history = new LeaderHistory(_ -> epoch);
+  private final LeaderHistory history = new LeaderHistory();
   private long sampleCount;
 
   /** Bug 75. */
@@ -28,23 +22,6 @@ class LeaderHistoryTest {
     assertThat(history.listDepositions())
         .map(BenchResult.Deposition::lane, BenchResult.Deposition::leader)
         .containsExactly(tuple(null, 1), tuple(0, 1));
-  }
-
-  @Test
-  void aTransferToTheLeaderRegionIsNoDeposition() {
-    epoch =
-        new Cluster(ClusterSpec.create(16, 1, LoadScenario.CONTINENTAL).withLeaderRegion(), 1)
-            .getEpoch(0);
-    int central = epoch.getCommittees().getFirst().getLeader(View.FIRST);
-    int overseas = 15;
-
-    addSamples(0, central);
-    addSamples(2, overseas);
-    addSamples(3, central);
-
-    assertThat(history.listDepositions())
-        .map(BenchResult.Deposition::leader)
-        .containsExactly(central, central);
   }
 
   /** Samples 8 replicas for 10 s. Replica 7 always names member 5, in a later round. */
