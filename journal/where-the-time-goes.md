@@ -30,7 +30,7 @@ Both ran commit `71168e48` on `networks/continental.json`, with instructions of 
 | **Disk:** written, and busy | 610, 718, 676 MB/s; **94%, 99%, 88%** | 99, 135, 110 MB/s; 15%, 28%, 21% |
 | A voter's wait for its sync, of a lane's first round | **227 of 315 ms** | Not measured |
 | The same in tier 2 | **128 of 189 ms** | Not measured |
-| Leaders deposed, without a fault | 2, 0, 1 | 10, 1, 2 |
+| Leaders deposed without a fault, apart from presumed transfers | 2, 0, 1 | 10, 1, 2 |
 | Clients that moved | 5, 1, 1 | 88, 335, 81 |
 
 ## Why the last ones were last
