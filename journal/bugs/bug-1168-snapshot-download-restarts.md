@@ -12,4 +12,7 @@ Partly fixed. **Found by** a review of the journal.
 
 **Cost.** A source that dies during a download is replaced one request timeout later, and a liar can trickle at half the rate. Not measured.
 
-**Not fixed, and not reproduced.** A new source still starts from the beginning, because its chunks are proven against another digest. A link that needs more than 32 timeouts for 2 MiB gets no snapshot, and a stalled replay may add spans without a limit.
+**Not fixed.** A new source still starts from the beginning, because its chunks are proven against another digest. If every source fails after two ranges, no snapshot is installed in 120 s:
+`SnapshotTest.completesADownloadWhoseSourcesEachFailAfterTwoRanges` is expected to fail.
+
+**Not reproduced.** A link that needs more than 32 timeouts for 2 MiB gets no snapshot, and a stalled replay may add spans without a limit.

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -308,5 +309,46 @@ class SnapshotTest {
     lossy.waitUntil(
         () -> machine.getStatus().installedSnapshotCount() > 0, "a snapshot is installed");
     assertThat(answerCount).hasValueGreaterThan(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1168: each new source restarts the download",
+      withExceptions = AssertionError.class)
+  void completesADownloadWhoseSourcesEachFailAfterTwoRanges() {
+    AtomicInteger rangeCount = new AtomicInteger();
+    AtomicInteger sourceCount = new AtomicInteger();
+    ServerHooks hooks =
+        new ServerHooks() {
+          private int source = -1;
+
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            if (message.getMessage() instanceof PeerMessage.Sync(SyncMessage.StateRange _)) {
+              if (sender != source) {
+                source = sender;
+                sourceCount.incrementAndGet();
+                rangeCount.set(0);
+              }
+              return rangeCount.incrementAndGet() <= 2;
+            }
+            // Replay must not close the lag first.
+            return !(message.getMessage() instanceof PeerMessage.BatchDelivery);
+          }
+        };
+    SnapshotCluster lossy =
+        new SnapshotCluster(
+            createSpec(4, 1, 32 << 20).withMachine(3, new ClusterSpec.MachineSpec(3, hooks, true)),
+            1);
+    Machine machine = lossy.getMachine(3);
+
+    boolean isInstalled =
+        lossy
+            .cluster
+            .getScheduler()
+            .runUntil(
+                () -> machine.getStatus().installedSnapshotCount() > 0, SnapshotCluster.TIMEOUT_MS);
+
+    assertThat(isInstalled).as("a snapshot is installed after %s sources", sourceCount).isTrue();
   }
 }
