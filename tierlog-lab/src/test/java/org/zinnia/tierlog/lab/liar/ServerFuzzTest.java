@@ -142,19 +142,7 @@ class ServerFuzzTest {
     cluster.commitInstruction();
 
     for (Member description : MalformedDescriptions.varyKeys(observer).subList(0, 2)) {
-      commitChange(
-          replica -> {
-            Epoch epoch = replica.getEpoch();
-            ObserverChange change =
-                new ObserverChange(NodeIds.listObserverIds(LIAR).getFirst(), description);
-            return replica.submitMemberRecord(
-                MemberRecord.sign(
-                    epoch,
-                    LIAR,
-                    replica.getStatus().checkpoint().timestampMs(),
-                    change,
-                    cluster.loadClientSigner(LIAR, epoch.getCrypto())));
-          });
+      commitObserver(description);
     }
     for (Member description :
         MalformedDescriptions.varyAddresses(cluster.getEpoch().getMember(LIAR))) {
@@ -173,6 +161,51 @@ class ServerFuzzTest {
     commitProposal(createProposal(epoch, LIAR + 1, learner).withObserverChanges(List.of(site)));
 
     restartAndCommit();
+  }
+
+  /** The latest version checks a record's keys and addresses, but not its certificates. */
+  @Test
+  void malformedCertificateInACommittedRecordStopsNoOtherReplica() throws Exception {
+    int observerId = NodeIds.listObserverIds(LIAR).getFirst();
+    Member observer = cluster.generateMember(observerId, 0);
+    Member standby = cluster.generateMember(NodeIds.getStandbyId(LIAR), 0);
+    for (int member : HONEST_MEMBERS) {
+      cluster.startServer(member, ServerHooks.NONE);
+    }
+    cluster.commitInstruction();
+
+    for (Member description : MalformedDescriptions.varyCertificate(observer).subList(0, 2)) {
+      commitObserver(description);
+    }
+    for (Member description :
+        MalformedDescriptions.varyCertificate(cluster.getEpoch().getMember(LIAR))) {
+      commitProposal(createProposal(cluster.getEpoch(), LIAR, description));
+    }
+    Member learner =
+        MalformedDescriptions.varyCertificate(cluster.generateMember(LIAR + 1, 1)).get(2);
+    ObserverChange site =
+        new ObserverChange(
+            NodeIds.getStandbyId(LIAR), MalformedDescriptions.varyCertificate(standby).getFirst());
+    commitProposal(
+        createProposal(cluster.getEpoch(), LIAR + 1, learner).withObserverChanges(List.of(site)));
+
+    restartAndCommit();
+  }
+
+  private void commitObserver(Member description) throws Exception {
+    commitChange(
+        replica -> {
+          Epoch epoch = replica.getEpoch();
+          ObserverChange change =
+              new ObserverChange(NodeIds.listObserverIds(LIAR).getFirst(), description);
+          return replica.submitMemberRecord(
+              MemberRecord.sign(
+                  epoch,
+                  LIAR,
+                  replica.getStatus().checkpoint().timestampMs(),
+                  change,
+                  cluster.loadClientSigner(LIAR, epoch.getCrypto())));
+        });
   }
 
   /** Returns each message in which a peer can choose a description of {@code member}. */

@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.LongCodec;
@@ -97,6 +99,22 @@ class LedgerTotalTest {
   }
 
   @Test
+  void theTotalOfReservedLegsLimitsANewMemberThatHasItsShareLeft() {
+    for (int index = 0; index < (1 << 20) / Leg.MAX_COUNT; index++) {
+      assertThat(reserveLegs(index % 4, Leg.MAX_COUNT)).isEqualTo(Outcome.RESERVED);
+    }
+    runtime.applyConfiguration(
+        new ApplicationConfiguration(
+            Collections.nCopies(5, CONFIGURATION.members().getFirst()), CONFIGURATION.settings()));
+
+    assertThat(reserveLegs(4, 1)).isEqualTo(Outcome.LIMIT_EXCEEDED);
+    assertThat(executeInstruction(0, new LedgerInstruction.VoidReservation(0)))
+        .isEqualTo(Outcome.VOIDED);
+    assertThat(reserveLegs(4, Leg.MAX_COUNT)).isEqualTo(Outcome.RESERVED);
+    assertThat(reserveLegs(4, 1)).isEqualTo(Outcome.LIMIT_EXCEEDED);
+  }
+
+  @Test
   void limitsTheReservedLegsOfAllMembersUntilSomeAreReleased() {
     runtime.setProtocolVersion(4);
     for (int index = 0; index < (1 << 21) / Leg.MAX_COUNT; index++) {
@@ -110,15 +128,16 @@ class LedgerTotalTest {
     assertThat(reserveLegs(0, 1)).isEqualTo(Outcome.LIMIT_EXCEEDED);
   }
 
-  @Test
-  void limitsTheOpenedAccountsOfAllMembersIncludingClosedOnes() {
+  @ParameterizedTest
+  @CsvSource({"4, 33554432", "5, 16777216"})
+  void limitsTheOpenedAccountsOfAllMembersIncludingClosedOnes(int protocolVersion, int maxCount) {
     MerkleState state = new MerkleState(runtime.createSnapshot());
     state.replaceValue(
         LedgerTables.TOTALS,
         LongCodec.encodeKey(LedgerTotal.OPENED_ACCOUNTS.key()),
-        LongCodec.encodeValue((1 << 25) - 1));
+        LongCodec.encodeValue(maxCount - 1));
     runtime = createRuntime(state.createSnapshot());
-    runtime.setProtocolVersion(4);
+    runtime.setProtocolVersion(protocolVersion);
     AccountId account = new AccountId(0, 1);
 
     assertThat(executeInstruction(0, new LedgerInstruction.OpenAccount(account, EUR)))
