@@ -10,4 +10,6 @@ Revoking all bundles of version 4 instead would have left stored tokens without 
 
 **Test.** `BundleApplicationTest.aClientOfAJarContinuesAcrossTheActivationOfVersionFive`, whose unsent token failed before the fix.
 
+On real processes, the tester's script holds unchanged at `4468b69d`: the running gateway of 0.4.0 had all 566 instructions accepted, a program on the new SDK all 1,094, the stored token was accepted, and the audit passed.
+
 **Cost.** None measured. If such a cluster returns to the ledger, its bundles have 8 bytes more.
