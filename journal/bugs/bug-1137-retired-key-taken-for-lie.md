@@ -6,4 +6,4 @@
 
 **Test.** `RetiredKeyTest`, with real replicas, timed out before the fix. `RevokedBundleTest` covers the rejection on an open call, for which the fake replica now checks keys. No test covers the moved key.
 
-**Cost.** A submission no longer waits for its key to be listed again.
+**Cost.** A submission no longer waits for its key to be listed again. [Bug 1213](bug-1213-relisted-key-leaves-gap.md) covers the gap that it leaves.

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -339,6 +340,16 @@ final class Batcher {
                       selectedStream.number,
                       selectedStream.end.getEndSequence() - 1)));
     }
+    OptionalLong failedSequence = selectedStream.end.findFailedSequence();
+    if (failedSequence.isPresent()) {
+      throw new TierlogException(
+          "instruction %s has failed because its key was no longer a client key, and no later one is ordered before it. Repeat the failed instructions with their retry tokens, or connect again"
+              .formatted(
+                  new InstructionId(
+                      cluster.getCredentials().member(),
+                      selectedStream.number,
+                      failedSequence.getAsLong())));
+    }
     assignedBytes += Draft.getCharge(instruction);
     return selectedStream;
   }
@@ -468,6 +479,13 @@ final class Batcher {
             synchronized (Batcher.this) {
               stream.end.recordEnd(
                   last.getId().sequence() + 1, last.getIndex() + 1, cluster.getEpochs());
+            }
+          }
+
+          @Override
+          public void onKeyRetired(long lastSequence) {
+            synchronized (Batcher.this) {
+              stream.end.recordFailure(lastSequence);
             }
           }
 

@@ -32,6 +32,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     /** Runs when the log is proven to hold the bundle's last identifier. */
     default void onOrdered(Receipt last) {}
 
+    /** Runs before the futures fail because the key is retired. */
+    default void onKeyRetired(long lastSequence) {}
+
     /** Runs once, when all instructions have a result. */
     default void onResolved(boolean hasConflict) {}
 
@@ -169,6 +172,14 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
     bundle = cluster.getCredentials().signBundle(header, instructions);
     term = latestTerm;
     isSignedAgain = true;
+  }
+
+  /** Like {@link #failUnresolved}, for a bundle whose key is retired. */
+  void failWithRetiredKey(TierlogException error) {
+    if (!unresolved.isEmpty()) {
+      owner.onKeyRetired(header.firstSequence() + unresolved.length() - 1);
+      failUnresolved(error);
+    }
   }
 
   /** Ends the instructions that have no result. They may have been ordered. */

@@ -103,7 +103,13 @@ final class Submitter implements SubmitTransport {
   @Override
   public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
     // A replica that refuses the key ends the call, and a probe then fetches its boundaries.
-    scheduleTask(0, this::failIfKeyRetired);
+    if (cluster.isKeyRetired()) {
+      // A boundary that the client lacks may list the key again.
+      var _ =
+          cluster
+              .fetchBoundaries(replica)
+              .whenComplete((_, _) -> scheduleTask(0, this::failIfKeyRetired));
+    }
     cluster.probeReplica(
         replica, status -> runUnlessClosed(() -> onHealthy.accept(getHealth(status))));
   }
@@ -126,7 +132,7 @@ final class Submitter implements SubmitTransport {
     for (long requestId : failover.listRequestIds()) {
       PendingBundle bundle = failover.findBundle(requestId);
       if (bundle != null) {
-        bundle.failUnresolved(error);
+        bundle.failWithRetiredKey(error);
         failover.onResolved(requestId);
       }
     }

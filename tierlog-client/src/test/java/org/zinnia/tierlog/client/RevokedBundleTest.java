@@ -190,6 +190,33 @@ class RevokedBundleTest extends ClientTestBase {
     assertThat(repeated.get().getIndex()).isZero();
   }
 
+  /** Bug 1212. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSubmissionNamesASecondPlanThatHasDroppedTheRepeatedInstruction(boolean isRepetitionSaved)
+      throws Exception {
+    TierlogClient client = connectFifoClient();
+    FakeLog backup = cluster.copyLog();
+    Receipt dropped = saveText(client, "dropped");
+    cluster.resumeLog(backup, TERM, 0);
+    Bytes next = Bytes.encodeUtf8("next");
+    assertThatThrownBy(client.retry(dropped.getRetryToken(), dropped.getInstruction())::get)
+        .hasCauseInstanceOf(RevokedException.class);
+    FakeLog secondBackup = cluster.copyLog();
+    cluster.setRefusingBundles(!isRepetitionSaved);
+    var repeated = client.retry(dropped.getRetryToken(), dropped.getInstruction());
+    if (isRepetitionSaved) {
+      repeated.get();
+    }
+
+    cluster.resumeLog(secondBackup, TERM + 1, 0);
+    cluster.setRefusingBundles(false);
+
+    assertThatThrownBy(() -> client.submit(next).receipt().get(20, TimeUnit.SECONDS))
+        .hasMessageContaining("recovery plan of term " + (TERM + 1));
+    assertThatThrownBy(() -> client.submit(next)).hasMessageContaining("0:0:0");
+  }
+
   /** Bug 1137. */
   @Test
   void aSubmissionFailsOnceItsKeyIsRetired() throws Exception {
@@ -200,6 +227,25 @@ class RevokedBundleTest extends ClientTestBase {
     assertThatThrownBy(
             () -> client.submit(Bytes.encodeUtf8("b")).receipt().get(20, TimeUnit.SECONDS))
         .hasMessageContaining("no longer a client key");
+  }
+
+  /** Bug 1213. */
+  @Test
+  void aSubmissionNamesTheGapThatARetiredKeyHasLeftUntilItIsRepeated() throws Exception {
+    TierlogClient client = connectFifoClient();
+    saveText(client, "a");
+    cluster.replaceClientKey(0, FakeCluster.createHash("next key").toBytes());
+    Bytes instruction = Bytes.encodeUtf8("b");
+    Submission failed = client.submit(instruction);
+    assertThatThrownBy(() -> failed.receipt().get(20, TimeUnit.SECONDS))
+        .hasMessageContaining("no longer a client key");
+
+    cluster.replaceClientKey(0, FakeCluster.getClientSecret(0));
+
+    assertThatThrownBy(() -> client.submit(instruction)).hasMessageContaining("0:0:1");
+    var repeated = client.retry(failed.retryToken(), instruction);
+    assertThat(saveText(client, "c").getIndex()).isEqualTo(2);
+    assertThat(repeated.get().getIndex()).isOne();
   }
 
   @Test
