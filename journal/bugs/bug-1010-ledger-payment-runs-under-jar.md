@@ -16,7 +16,7 @@ Execution gives `wrong_application` to a bundle of another application. The retr
 | A retroactive jar rejects the instructions of the jar that it replaces | It would reject every saved instruction, and executing those is its purpose |
 
 **Not covered.** Nothing tells a corrected jar from an unrelated one, so a retroactive jar executes the saved instructions of any jar that it replaces; the members sign that.
-A program that starts after an upgrade is bound to the new application, and so is a gateway's `application` request without `jar_sha256`. [Bug 1186](bug-1186-upgrade-rejects-unchanged-jar.md) changed what a bundle without an application means.
+A program that starts after an upgrade is bound to the new application. A gateway's `application` request without `jar_sha256` runs under any jar ([bug 1211](bug-1211-gateway-signs-for-old-jar.md)). [Bug 1186](bug-1186-upgrade-rejects-unchanged-jar.md) changed what a bundle without an application means.
 
 **Tests.** `GatewayInstructionTest.aJarDoesNotExecuteAnSdkPaymentThatItsUpgradeHasOvertaken` was expected to fail, and passes unchanged. `BundleApplicationTest` covers retries, two jars and the activation, and `ApplicationReplayTest` retroactive upgrades.
 

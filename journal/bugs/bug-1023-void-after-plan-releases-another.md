@@ -5,7 +5,7 @@
 **Cause.** A reservation's id is its log index, which a plan reuses, and a void named nothing else.
 
 **Fix.** A reservation stores the term of its bundle, and a post or void must name it. Term and index together never recur. The term follows the fields behind a tag, where version 4 sees an attachment, and is omitted in term 0.
-So programs need no change until a plan, and one encoding works under both versions. A reservation of version 4 has no term and accepts any.
+So programs need no change until a plan ([bug 1210](bug-1210-post-without-term-after-upgrade.md) covers plans before the upgrade), and one encoding works under both versions. A reservation of version 4 has no term and accepts any.
 
 | Option | Verdict |
 |---|---|

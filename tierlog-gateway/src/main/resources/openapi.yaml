@@ -941,7 +941,8 @@ components:
       format: int64
       description: |
         The term in which a reservation got its index, which is 0 before the first recovery plan.
-        A plan reuses indexes, so a post or a void names both. There, the default is 0.
+        A plan reuses indexes, so a post or a void names both. There, the default of 0
+        means the term in which protocol version 5 was activated.
     PaymentState:
       type: object
       required: [idempotency_key, id, index, outcome]

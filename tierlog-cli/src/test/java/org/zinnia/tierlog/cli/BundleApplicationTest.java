@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
+import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.state.JarInstruction;
+import org.zinnia.tierlog.runtime.jar.ApplicationJar;
 
 /** Bug 1010: an instruction runs only under the application that its token names. */
 class BundleApplicationTest {
@@ -55,6 +60,32 @@ class BundleApplicationTest {
       cluster.applyChanges("--built-in-ledger");
       assertThat(awaitOutcome(restarted, restarted.submit(DATA).receipt()))
           .isEqualTo("wrong_application");
+    }
+  }
+
+  /** Bug 1211. The client reads nothing between an upgrade and the next signature. */
+  @Test
+  void onlyItsRecordNamesTheApplicationOfAGatewaysInstruction() throws Exception {
+    try (GovernanceCluster cluster = new GovernanceCluster(directory);
+        ClientContext context =
+            new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      Path oldJar = RecordingApplication.writeJar(directory);
+      cluster.applyChanges("--application " + oldJar);
+      TierlogClient client =
+          context.newClient(0, cluster.readClientKey(0)).setStreams(0, 0).connect().join();
+      Hash oldJarSha256 = ApplicationJar.readFile(oldJar).getHash();
+      cluster.applyChanges("--application " + RecordingApplication.writeJar(directory, "second"));
+
+      List<CompletableFuture<Receipt>> receipts =
+          client.submitBundle(
+              new RetryToken(new InstructionId(0, 256, 0), 0),
+              List.of(
+                  new JarInstruction(null, DATA).toBytes(),
+                  new JarInstruction(oldJarSha256, DATA).toBytes(),
+                  DATA));
+
+      assertThat(receipts.stream().map(receipt -> awaitOutcome(client, receipt)))
+          .containsExactly("recorded", "wrong_application", "wrong_application");
     }
   }
 

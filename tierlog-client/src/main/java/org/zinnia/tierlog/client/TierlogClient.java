@@ -123,7 +123,8 @@ public final class TierlogClient implements AutoCloseable {
    * @throws BufferFullException if too many instructions have no receipt yet
    * @throws IllegalArgumentException if it could move money and is not {@link Bytes#markForLedger
    *     marked}
-   * @throws TierlogException if a recovery plan has dropped earlier instructions of its stream
+   * @throws TierlogException if a recovery plan has dropped earlier instructions of its stream, or
+   *     they have failed with a retired key
    */
   public Submission submit(Bytes instruction) {
     return trySubmit(instruction).orElseThrow(BufferFullException::new);
@@ -199,7 +200,7 @@ public final class TierlogClient implements AutoCloseable {
    * <p>On a gateway's payment streams, the token's writer id must be the current writer generation.
    * One that has not started fails with {@link IllegalArgumentException}, and nothing is signed.
    * One that has ended is resent until {@link #cancelBundles}. A gateway's records name their own
-   * application, so its bundle is signed for the one that runs now.
+   * application, so the token's has no effect on its streams.
    */
   public List<CompletableFuture<Receipt>> submitBundle(
       RetryToken firstToken, List<Bytes> instructions) {
@@ -219,13 +220,6 @@ public final class TierlogClient implements AutoCloseable {
     if (!StreamId.isGatewayStream(firstToken.id().stream())) {
       instructions.forEach(this::checkIntendedForLedger);
     }
-    RetryToken token =
-        StreamId.isGatewayStream(firstToken.id().stream())
-            ? new RetryToken(
-                firstToken.id(),
-                firstToken.writerId(),
-                cluster.getConfiguration().computeApplicationId())
-            : firstToken;
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
     List<CompletableFuture<Receipt>> receipts =
         Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
@@ -238,7 +232,7 @@ public final class TierlogClient implements AutoCloseable {
                           submitters.sendCallersBundle(
                               new PendingBundle(
                                   cluster,
-                                  token,
+                                  firstToken,
                                   term,
                                   copies,
                                   receipts,

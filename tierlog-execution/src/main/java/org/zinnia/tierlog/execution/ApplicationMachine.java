@@ -122,6 +122,7 @@ public final class ApplicationMachine implements StateMachine {
             Objects.requireNonNull(idleState),
             this::logException);
     started.setProtocolVersion(configuration.version());
+    started.setUnnamedTerm(configuration.unnamedTerm());
     runtime = started;
     idleState = null;
     started.beginBlock(timestampMs, logSize);
@@ -177,14 +178,16 @@ public final class ApplicationMachine implements StateMachine {
   /** A signed bundle may be ordered after an upgrade, so only execution can make this check. */
   @Override
   public byte[] executeRun(long firstIndex, BundleHeader bundle, List<Bytes> instructions) {
-    if (!acceptsApplication(bundle.applicationId())) {
+    StreamId stream = bundle.stream();
+    // Each of a gateway's records names its own application.
+    boolean isGatewayStream = StreamId.isGatewayStream(stream.stream());
+    if (!isGatewayStream && !acceptsApplication(bundle.applicationId())) {
       byte[] codes = new byte[instructions.size()];
       Arrays.fill(codes, (byte) OutcomeCode.WRONG_APPLICATION.code());
       return codes;
     }
     callRuntime(Function.identity()).setTerm(bundle.term());
-    StreamId stream = bundle.stream();
-    return StreamId.isGatewayStream(stream.stream())
+    return isGatewayStream
         ? executeGatewayRecords(firstIndex, stream.member(), instructions)
         : executeInstructions(firstIndex, stream.member(), instructions);
   }

@@ -108,7 +108,7 @@ public final class ExecutionState {
             && codes.length >= LARGE_BLOCK_INSTRUCTIONS
             && checkpoint.executedHeight() < checkpoint.height() - StateSummary.INTERVAL_BLOCKS;
     for (ConfigurationChange change : checkpoint.listChanges()) {
-      configuration = configuration.applyChange(change, checkpoint.timestampMs());
+      configuration = configuration.applyBoundaryChange(change, checkpoint);
       if (change instanceof GovernanceRecord) {
         streams = streams.extendTo(configuration.memberships().size());
         machine.applyConfiguration(configuration);

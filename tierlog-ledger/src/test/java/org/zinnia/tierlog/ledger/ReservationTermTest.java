@@ -6,9 +6,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.Term;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
@@ -83,6 +91,51 @@ class ReservationTermTest {
 
     assertThat(executeInTerm(TERM, new PostReservation(1, LEGS))).isEqualTo(Outcome.SETTLED);
     assertThat(executeInTerm(TERM, new PostReservation(2, LEGS, TERM))).isEqualTo(Outcome.SETTLED);
+  }
+
+  /** Bug 1210. */
+  @Test
+  void theTermOfTheActivationNeedsNoNameAndALaterTermDoes() {
+    activateVersionFive(/* isCarried= */ false);
+    for (int count = 0; count < 4; count++) {
+      executeInTerm(TERM, RESERVE);
+    }
+    executeInTerm(TERM + 1, RESERVE);
+
+    assertThat(executeInTerm(TERM, new PostReservation(0, LEGS))).isEqualTo(Outcome.SETTLED);
+    assertThat(executeInTerm(TERM, new VoidReservation(1))).isEqualTo(Outcome.VOIDED);
+    assertThat(executeInTerm(TERM, new VoidReservation(2, TERM))).isEqualTo(Outcome.VOIDED);
+    assertThat(executeInTerm(TERM + 1, new VoidReservation(3, TERM + 1)))
+        .isEqualTo(Outcome.UNKNOWN_RESERVATION);
+    assertThat(executeInTerm(TERM + 1, new VoidReservation(3))).isEqualTo(Outcome.VOIDED);
+    assertThat(executeInTerm(TERM + 1, new VoidReservation(4)))
+        .isEqualTo(Outcome.UNKNOWN_RESERVATION);
+  }
+
+  @Test
+  void theTermOfAPlanThatCarriesTheActivationNeedsItsName() {
+    activateVersionFive(/* isCarried= */ true);
+    executeInTerm(TERM, RESERVE);
+
+    assertThat(executeInTerm(TERM, new VoidReservation(0))).isEqualTo(Outcome.UNKNOWN_RESERVATION);
+    assertThat(executeInTerm(TERM, new VoidReservation(0, TERM))).isEqualTo(Outcome.VOIDED);
+  }
+
+  private void activateVersionFive(boolean isCarried) {
+    Genesis genesis = createGenesis(4);
+    ledger = new SettlementLedger(genesis);
+    GovernanceRecord record =
+        new GovernanceRecord(
+            new GovernanceProposal(1, 0, List.of(), List.of(), 1, genesis.parameters(), 5, null),
+            AggregateSignature.NONE);
+    NextEpoch nextEpoch =
+        new NextEpoch(
+            new Term(TERM, View.createFirst(TERM)).createSeed(Hash.ZERO),
+            List.of(),
+            isCarried ? new CarriedChanges(List.of(record)) : record);
+    ledger.applyConfiguration(
+        Configuration.createFirst(genesis)
+            .applyCheckpoint(new Checkpoint(1, 2, 0, 0, Hash.ZERO, 0, Hash.ZERO, nextEpoch)));
   }
 
   @Test

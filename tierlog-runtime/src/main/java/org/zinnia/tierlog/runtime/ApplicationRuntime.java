@@ -58,6 +58,7 @@ public final class ApplicationRuntime {
   private long logSize;
   private int protocolVersion = ProtocolVersion.LATEST;
   private long term;
+  private long unnamedTerm;
 
   /** Stays true after a call that has thrown. */
   private boolean hasUnfinishedCall;
@@ -87,6 +88,11 @@ public final class ApplicationRuntime {
   /** Sets the {@link BuiltInContext#getTerm term} of the following instructions. */
   public void setTerm(long term) {
     this.term = term;
+  }
+
+  /** Sets the result of {@link BuiltInContext#getUnnamedTerm}. */
+  public void setUnnamedTerm(long unnamedTerm) {
+    this.unnamedTerm = unnamedTerm;
   }
 
   private Instance createInstance(ApplicationConfiguration configuration) {
@@ -160,7 +166,7 @@ public final class ApplicationRuntime {
   /** Executes each instruction as one transaction, in order, and returns their outcome codes. */
   public byte[] executeInstructions(List<Instruction> instructions) {
     beginCall();
-    instance.context.setVersionAndTerm(protocolVersion, term);
+    instance.context.setVersionAndTerms(protocolVersion, term, unnamedTerm);
     byte[] codes = new byte[instructions.size()];
     for (int start = 0; start < codes.length; start += PREFETCH_INSTRUCTION_COUNT) {
       int end = Math.min(codes.length, start + PREFETCH_INSTRUCTION_COUNT);

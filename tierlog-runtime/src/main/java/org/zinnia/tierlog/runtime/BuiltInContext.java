@@ -14,6 +14,9 @@ public interface BuiltInContext extends BlockContext {
   /** Returns the term of the instruction's bundle, which is the one in which it got its index. */
   long getTerm();
 
+  /** Returns the term that an instruction means if it names none. */
+  long getUnnamedTerm();
+
   /** Returns a row's value without a copy. It is valid until the next write. */
   @Nullable ByteBuffer viewValue(Table table, byte[] key);
 }

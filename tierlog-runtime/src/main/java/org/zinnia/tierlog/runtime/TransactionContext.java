@@ -24,6 +24,7 @@ final class TransactionContext implements BuiltInContext, State {
   private boolean canRollBack;
   private int protocolVersion;
   private long term;
+  private long unnamedTerm;
 
   TransactionContext(
       MerkleState state, DeclarationIndex declarations, FeedWriter feeds, AbortSignal abortSignal) {
@@ -45,9 +46,10 @@ final class TransactionContext implements BuiltInContext, State {
     this.canRollBack = canRollBack;
   }
 
-  void setVersionAndTerm(int protocolVersion, long term) {
+  void setVersionAndTerms(int protocolVersion, long term, long unnamedTerm) {
     this.protocolVersion = protocolVersion;
     this.term = term;
+    this.unnamedTerm = unnamedTerm;
   }
 
   @Override
@@ -58,6 +60,11 @@ final class TransactionContext implements BuiltInContext, State {
   @Override
   public long getTerm() {
     return term;
+  }
+
+  @Override
+  public long getUnnamedTerm() {
+    return unnamedTerm;
   }
 
   void commitTransaction() {

@@ -145,7 +145,7 @@ final class ReservationRules {
     ByteBuffer value =
         context.viewValue(LedgerTables.RESERVATIONS, LedgerTables.createReservationKey(id));
     EncodedReservation row = value == null ? null : new EncodedReservation(value);
-    return row != null && row.matchesTerm(term) ? row : null;
+    return row != null && row.matchesTerm(term == 0 ? context.getUnnamedTerm() : term) ? row : null;
   }
 
   private static @Nullable Reservation findReservation(State state, long id) {

@@ -22,6 +22,8 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *     reused.
  * @param unnamedJarSha256 the jar that ran last before {@link ProtocolVersion#BUNDLE_APPLICATIONS},
  *     or null if the ledger did, or nothing
+ * @param unnamedTerm the term that a post or void means if it names none: the one in which {@link
+ *     ProtocolVersion#RESERVATION_TERMS} was activated, or else 0
  */
 public record Configuration(
     long number,
@@ -31,7 +33,8 @@ public record Configuration(
     List<Membership> memberships,
     ApplicationSpec application,
     ObserverRegistry observers,
-    @Nullable Hash unnamedJarSha256) {
+    @Nullable Hash unnamedJarSha256,
+    long unnamedTerm) {
   private static final long NAMED_LEDGER_ID = -1;
 
   public Configuration {
@@ -90,7 +93,8 @@ public record Configuration(
         memberships,
         application,
         ObserverRegistry.EMPTY,
-        version < ProtocolVersion.BUNDLE_APPLICATIONS ? application.jarSha256() : null);
+        version < ProtocolVersion.BUNDLE_APPLICATIONS ? application.jarSha256() : null,
+        0);
   }
 
   public static Configuration createFirst(Genesis genesis) {
@@ -109,7 +113,31 @@ public record Configuration(
    * Returns the configuration that follows {@code checkpoint}: this one, unless that changes it.
    */
   public Configuration applyCheckpoint(Checkpoint checkpoint) {
-    return applyChange(checkpoint.getConfigurationChange(), checkpoint.timestampMs());
+    return applyBoundaryChange(checkpoint.getConfigurationChange(), checkpoint);
+  }
+
+  /** Returns the configuration after {@code change}, which is all or part of {@code boundary}'s. */
+  public Configuration applyBoundaryChange(
+      @Nullable ConfigurationChange change, Checkpoint boundary) {
+    Configuration next = applyChange(change, boundary.timestampMs());
+    NextEpoch nextEpoch = boundary.nextEpoch();
+    // A carried activation took effect in a discarded log, whose reservation ids this term reuses.
+    if (version >= ProtocolVersion.RESERVATION_TERMS
+        || next.version < ProtocolVersion.RESERVATION_TERMS
+        || nextEpoch == null
+        || nextEpoch.change() instanceof CarriedChanges) {
+      return next;
+    }
+    return new Configuration(
+        next.number,
+        next.version,
+        next.committeeCount,
+        next.parameters,
+        next.memberships,
+        next.application,
+        next.observers,
+        next.unnamedJarSha256,
+        nextEpoch.getTerm().number());
   }
 
   /** Returns the configuration after a block with {@code change} and {@code timestampMs}. */
@@ -158,7 +186,8 @@ public record Configuration(
         memberships,
         application,
         observers.applyRecord(record, timestampMs, parameters),
-        unnamedJarSha256);
+        unnamedJarSha256,
+        unnamedTerm);
   }
 
   private Configuration promoteLearner(int id) {
@@ -173,7 +202,8 @@ public record Configuration(
         next,
         application,
         observers,
-        unnamedJarSha256);
+        unnamedJarSha256,
+        unnamedTerm);
   }
 
   /**
@@ -242,7 +272,8 @@ public record Configuration(
                 && proposal.parameters().epochDurationMs() != parameters.epochDurationMs()),
         resultingVersion < ProtocolVersion.BUNDLE_APPLICATIONS
             ? nextApplication.jarSha256()
-            : unnamedJarSha256);
+            : unnamedJarSha256,
+        unnamedTerm);
   }
 
   /** Returns the number by which a bundle names {@link #application}. */
