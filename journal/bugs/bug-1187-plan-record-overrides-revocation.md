@@ -10,3 +10,5 @@ The proposer passed that proposal, the signers passed the revocation, all comman
 **Test.** `CarriedChangesTest.aRecordThatNoBoundaryProvesNeedsTheConsentOfEachSigner`, which failed before the fix. An older case signed a plan from `--record` without that option, which pinned the removed rule, and now passes it.
 
 **Cost.** Every step needs the option.
+
+**On real processes,** the tester's unchanged script held in one run: `show` and all three `sign` commands exited with 2.

@@ -5,3 +5,5 @@ Fixed; no release had it. **Found by** an independent model tester of the fix of
 **Cause.** Signers accepted a record of the plan unless it had expired before the last kept commit. The proposer lowered that time by leaving the commit out of the file.
 
 **Fix, test and cost** are those of [bug 1187](bug-1187-plan-record-overrides-revocation.md). The comparison of times is deleted.
+
+**On real processes,** the tester's unchanged script held in one run: `show` and all three `sign` commands exited with 2.

@@ -10,3 +10,5 @@ Carrying the original range would serve that case too, at the price of another f
 **Test.** `CarriedChangesTest.aCarriedUpgradeIsNeverRetroactive`, which failed before the fix. The refusal, and the Node verifier's half, have no test. An upgrade that only `--record` names has no known range, and is not refused.
 
 **Cost.** A backup from a stop of execution needs `--give-up-changes`, and another upgrade.
+
+**On real processes,** the tester's unchanged script held in one run: the three instructions that it reads below the first index at risk kept their outcome. Before the fix it had failed in two of three runs, so one pass is weak evidence.

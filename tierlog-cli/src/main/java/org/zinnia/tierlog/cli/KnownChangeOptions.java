@@ -60,6 +60,13 @@ final class KnownChangeOptions {
           "Give up the last N changes of the configuration, which makes the keys that they have revoked valid again.")
   int discardedCount;
 
+  @Option(
+      names = "--close-accounts-of",
+      paramLabel = "MEMBER",
+      description =
+          "Carry the removal of this member, which freezes the balances that its accounts have in the plan's block. Every step needs it. Repeatable.")
+  List<Integer> closedMembers = new ArrayList<>();
+
   /**
    * The result of a search.
    *
@@ -124,6 +131,7 @@ final class KnownChangeOptions {
     Checks.checkRange("--give-up-changes", discardedCount, 0, missing.size());
     List<ConfigurationChange> carried = missing.subList(0, missing.size() - discardedCount);
     checkLimits(carried, kept.getLatestEpoch());
+    checkRemovalConsent(carried);
     return new KnownChanges(
         carried,
         known.getBoundaries(known.getLatestEpoch().getNumber()).stream()
@@ -143,6 +151,21 @@ final class KnownChangeOptions {
         unapplied.isEmpty(),
         "--record: %s cannot follow the other known changes. Pass only the records that were ordered, and all of them",
         unapplied);
+  }
+
+  /** The plan may drop the payments that had settled a leaving member's accounts. */
+  private void checkRemovalConsent(List<ConfigurationChange> carried) {
+    for (int index = 0; index < carried.size(); index++) {
+      if (carried.get(index) instanceof GovernanceRecord record) {
+        for (int member : record.proposal().removedMembers()) {
+          Checks.checkArgument(
+              closedMembers.contains(member),
+              "the recovery plan would carry the removal of member %1$d, but may drop the payments that have settled its accounts. Their balances would be frozen for good. Restore a later backup, or pass --give-up-changes %2$d and then repeat the settlement, the removal and all later changes; until then the keys that they have revoked are valid again. To freeze the balances, pass --close-accounts-of %1$d",
+              member,
+              discardedCount + carried.size() - index);
+        }
+      }
+    }
   }
 
   private void checkLimits(List<ConfigurationChange> carried, Epoch epoch) {

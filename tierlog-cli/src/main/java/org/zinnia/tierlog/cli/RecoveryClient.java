@@ -138,13 +138,14 @@ final class RecoveryClient {
   }
 
   /** Returns once a nonce of this client has committed. Nothing proves a replica's report. */
-  void checkLogCommits() throws IOException {
+  void checkLogCommits(String errorSuffix) throws IOException {
     try {
       client.refreshFloor().join();
     } catch (CompletionException e) {
       throw new IOException(
           "a quorum reports a trusted disk, but the log gives no proof of freshness. It may still resume: "
-              + ErrorReporter.findRootCause(e).getMessage(),
+              + ErrorReporter.findRootCause(e).getMessage()
+              + errorSuffix,
           e);
     }
   }

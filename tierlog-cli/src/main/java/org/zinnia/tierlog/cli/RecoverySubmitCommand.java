@@ -2,6 +2,7 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +47,7 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
                   .plan());
       replicas.createPlanner(output).checkPlan(certificate.statement());
       Result result = new Result(submitUntilRecovered(replicas, certificate));
-      replicas.checkLogCommits();
+      replicas.checkLogCommits(describePromotions(certificate.statement()));
       output.printResult(
           result,
           () ->
@@ -75,11 +76,25 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       }
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
-            "%d replicas have a trusted disk after %d s, expected %d. The log may still resume; a replica that has restarted since the proposal needs a new plan"
-                .formatted(trustedCount, timeoutS, quorum));
+            "%d replicas have a trusted disk after %d s, expected %d. The log may still resume; a replica that has restarted since the proposal needs a new plan%s"
+                .formatted(
+                    trustedCount, timeoutS, quorum, describePromotions(certificate.statement())));
       }
       Thread.sleep(epoch.getParameters().blockTimeoutMs());
     }
+  }
+
+  private static String describePromotions(RecoveryPlan plan) {
+    List<Integer> members =
+        plan.listChanges().stream()
+            .flatMap(change -> change.getNoncesByPromotedMember().keySet().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    return members.isEmpty()
+        ? ""
+        : ". This plan does not name the sites of members %s, which the carried changes promote: if the quorum needs them, propose a second plan, and sign it with the vote keys of the sites that vote now"
+            .formatted(members);
   }
 
   private RecoveryCertificate assembleCertificate(ValidatorSet validators, RecoveryPlan plan)

@@ -7,16 +7,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -145,6 +148,89 @@ class CarriedChangesTest {
     }
   }
 
+  /** Bug 1200: it adopted a boundary above the backups too, and then ignored the plan. */
+  @Test
+  void anEmptiedVoterWithRotatedKeysThatStartsFirstFollowsThePlan() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    cluster.updateMember(3, "--rotate replica");
+    for (int member : List.of(0, 1)) {
+      cluster.waitUntilActive(member);
+      cluster.stopReplica(member);
+      copyTree(cluster.getDataDirectory(member), directory.resolve("backup-" + member));
+      cluster.startReplica(member);
+      cluster.waitUntilActive(member);
+    }
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
+    for (int member : MEMBERS) {
+      cluster.waitUntilActive(member);
+    }
+    for (int member : MEMBERS) {
+      cluster.stopReplica(member);
+    }
+    FileTrees.deleteTree(cluster.getDataDirectory(3));
+    cluster.startReplica(3);
+    for (int member : List.of(0, 1)) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      Files.move(directory.resolve("backup-" + member), cluster.getDataDirectory(member));
+      cluster.startReplica(member);
+    }
+
+    submitPlan(proposePlan("--ignore-member 2"), "--ignore-member 2 ").assertSuccess();
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  /** Bug 1201: the plan drops the payments that have settled the member's accounts. */
+  @Test
+  void aCarriedRemovalNeedsConsentThatNamesTheMember() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.applyChanges("--remove-member 4");
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    assertThat(runRecovery("propose", 0, "client", "--out " + createPath()).err())
+        .contains("--give-up-changes 2", "--close-accounts-of 4");
+    Path plan = proposePlan("--close-accounts-of 4");
+    for (String options : List.of("", "--close-accounts-of 3")) {
+      assertThat(signPlan(plan, options).err()).contains("--close-accounts-of 4");
+    }
+    signPlan(plan, "--close-accounts-of 4").assertSuccess();
+    signPlan(proposePlan("--give-up-changes 2"), "--give-up-changes 2").assertSuccess();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1202: a plan does not name the replicas that its carried changes promote",
+      withExceptions = IllegalStateException.class)
+  @Timeout(400)
+  void onePlanResumesALogWhoseQuorumNeedsACarriedPromotion() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    cluster.stopReplica(4);
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    cluster.stopReplica(3);
+    FileTrees.deleteTree(cluster.getDataDirectory(4));
+    cluster.startReplica(4);
+
+    CommandResult result = submitPlan(proposePlan("--ignore-member 3"), "--ignore-member 3 ");
+
+    Checks.checkState(
+        !result.err().contains("members [4], which the carried changes promote"),
+        "the log needs a second plan");
+    result.assertSuccess();
+  }
+
   private void waitUntilStateIsCertified() throws IOException {
     try (ClientContext context =
         new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
@@ -198,13 +284,18 @@ class CarriedChangesTest {
   }
 
   private void carryOutPlan(Path plan) {
+    submitPlan(plan, "").assertSuccess();
+  }
+
+  private CommandResult submitPlan(Path plan, String options) {
     String files = plan.toString();
     for (int member = 0; member < 3; member++) {
       Path signature = createPath();
-      runRecovery("sign", member, "vote", "--out " + signature + " " + plan).assertSuccess();
+      runRecovery("sign", member, "vote", options + "--out " + signature + " " + plan)
+          .assertSuccess();
       files += " " + signature;
     }
-    runRecovery("submit", 0, "client", files).assertSuccess();
+    return runRecovery("submit", 0, "client", options + files);
   }
 
   private Path proposePlan(String options) {

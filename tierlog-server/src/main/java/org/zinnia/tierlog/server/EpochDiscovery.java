@@ -133,7 +133,8 @@ final class EpochDiscovery {
   /**
    * After a loss of disks, no voter may have committed the record that lists the keys. Follows the
    * boundaries that lead to it, if a replica has retained or been offered them, and returns whether
-   * it does. A recovery plan that discards them makes the replica drop them again.
+   * it does. It adopts no later one, since it would then ignore a plan that resumes an epoch before
+   * that boundary.
    */
   private boolean adoptLostBoundaries(ReplicaKeyring keyring) {
     EpochChain lost = BoundaryOffers.fetchRetainedBoundaries(epochs);
@@ -153,9 +154,13 @@ final class EpochDiscovery {
       return false;
     }
     try {
-      lost.getBoundaries(latest.getNumber()).stream()
-          .skip(known.getNumber())
-          .forEach(epochs::addBoundary);
+      for (OrderCertificate boundary :
+          lost.getBoundaries(latest.getNumber()).stream().skip(known.getNumber()).toList()) {
+        epochs.addBoundary(boundary);
+        if (keyring.findCredentials(epochs.getLatestEpoch().getConfiguration()).isPresent()) {
+          break;
+        }
+      }
       return true;
     } catch (InvalidProofException _) {
       // A pending plan has given them up.

@@ -17,12 +17,6 @@ final class HighWaterMark {
   /** The directory has the id in the name of an empty file, where no damaged byte can lose it. */
   private static final String ID_FILE_PREFIX = "mark-id-";
 
-  /**
-   * How far each start raises the safety version. A frozen process that wakes after another has
-   * taken the mark over appends records until its next sync fails, but never this many.
-   */
-  private static final long START_VERSION_INCREMENT = 1L << 32;
-
   private final MarkStorage storage;
   private final Disk disk;
   private final Optional<String> mismatch;
@@ -52,7 +46,8 @@ final class HighWaterMark {
     this.ownMark = mismatch.isEmpty() && storage.isOverwritable() ? mark : null;
     this.id = ownMark == null ? storage.drawId() : ownMark.id();
     this.loggedVersion = ownMark == null ? -1 : ownMark.safetyVersion();
-    this.startVersion = ownMark == null ? 0 : ownMark.safetyVersion() + START_VERSION_INCREMENT;
+    this.startVersion =
+        ownMark == null ? 0 : ownMark.safetyVersion() + Mark.START_VERSION_INCREMENT;
   }
 
   /** Returns the lowest safety version that the log must store before its replica starts. */

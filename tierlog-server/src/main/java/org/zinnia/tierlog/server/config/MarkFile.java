@@ -201,8 +201,8 @@ public final class MarkFile implements MarkStorage {
   @Override
   public void writeMark(Mark mark) {
     Path draft = resolveDraft(path);
-    long generation = lastGeneration + 1;
     try {
+      long generation = readPredecessorGeneration(mark) + 1;
       checkNoOtherWriter(generation);
       Identity identity = createDraft(generation);
       // A process that takes over after this check removes the draft, which fails the next steps.
@@ -230,6 +230,20 @@ public final class MarkFile implements MarkStorage {
   @Override
   public long drawId() {
     return new SecureRandom().nextLong();
+  }
+
+  /**
+   * Returns the generation that {@code mark} replaces. A process that has started on an untrusted
+   * directory first writes when it has recovered, and the earlier process writes until then.
+   */
+  private long readPredecessorGeneration(Mark mark) throws IOException {
+    if (hasWritten || found == null || found.mark().id() == mark.id()) {
+      return lastGeneration;
+    }
+    Content current = readLatestContent(path);
+    return current != null && current.mark().hasSameWriter(found.mark())
+        ? Math.max(lastGeneration, current.generation())
+        : lastGeneration;
   }
 
   /**

@@ -90,6 +90,50 @@ class MarkFileTest {
     assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
   }
 
+  /** Bug 1203: the earlier process votes until the nonce of the later one fences it. */
+  @Test
+  void aRecoveredProcessTakesTheMarkOverFromOneThatHasWrittenSinceItsStart() throws IOException {
+    try (SegmentStore earlier = startStore("data");
+        SegmentStore later = startStore("next")) {
+      syncSafetyState(earlier);
+
+      syncSafetyState(later);
+
+      assertThatThrownBy(() -> syncSafetyState(earlier)).hasMessageContaining("taken over");
+      syncSafetyState(later);
+    }
+    assertThat(runReplica("host", "next")).isEqualTo(RecoveryMarker.NONE);
+    assertThat(runReplica("host", "data")).isEqualTo(RecoveryMarker.BOTH);
+  }
+
+  @ParameterizedTest(name = "laterDataName={0}")
+  @ValueSource(strings = {"data", "third"})
+  void aRecoveredProcessLeavesTheMarkToALaterStart(String laterDataName) throws IOException {
+    runReplica("host", "data");
+    try (SegmentStore frozen = startStore("next")) {
+      runReplica("host", laterDataName);
+
+      assertThatThrownBy(() -> syncSafetyState(frozen)).hasMessageContaining("taken over");
+    }
+    assertThat(runReplica("host", laterDataName)).isEqualTo(RecoveryMarker.NONE);
+  }
+
+  private SegmentStore startStore(String dataName) throws IOException {
+    SegmentStore store =
+        SegmentStore.open(
+            new FileDisk(root.resolve("host/var").resolve(dataName)),
+            Hash.ZERO,
+            0,
+            StoreOptions.DEFAULT);
+    store.attachMark(openMark("host", dataName));
+    return store;
+  }
+
+  private static void syncSafetyState(SegmentStore store) {
+    store.appendRecoveryMarker(RecoveryMarker.NONE);
+    store.sync();
+  }
+
   @Test
   void distrustsACopyFromBeforeTheFirstStart() throws IOException {
     copyTree("host/var/data", "host/var/backup");
