@@ -32,3 +32,12 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Longest wait after the power cut, in s | 9.5, 7.4, 8.7 | 8.0, 7.8, 10.6 |
 | p99 of the last 10 s, in ms | 473, 460, 493 | 414, 419, 559 |
 | CPU time of the run, in s | 2,632, 2,655, 2,697 | 2,667, 2,654, 2,851 |
+
+The same comparison for the later fixes, up to `1b4fe013`. It runs no gateway and no jar. Everything was saved in each run.
+
+| Figure | `71168e48` | `1b4fe013` |
+|---|---|---|
+| Longest wait after the split, in s | 3.2, 2.7, 2.7 | 2.9, 2.4, 2.4 |
+| Longest wait after the power cut, in s | 9.0, 8.0, 8.2 | 6.9, 8.9, 9.7 |
+| p99 of the last 10 s, in ms | 515, 532, 484 | 671, 509, 450 |
+| CPU time of the run, in s | 2,765, 2,711, 2,735 | 2,776, 2,767, 2,764 |

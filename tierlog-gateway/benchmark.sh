@@ -16,7 +16,7 @@ WORK_DIRECTORY=$(mktemp -d)
 readonly WORK_DIRECTORY LAB=$WORK_DIRECTORY/lab KEY=$WORK_DIRECTORY/keys/client.key
 
 stop_processes() {
-  jobs -p | xargs --no-run-if-empty kill
+  jobs -pr | xargs --no-run-if-empty kill
   wait
   ./tierlog lab down --dir "$LAB" >&2
   rm -rf "$WORK_DIRECTORY"

@@ -38,4 +38,4 @@ With three cores for the replicas and the load, and one for the gateway, a pause
 
 At 18,000/s the core was full throughout, and saved about 22,500/s against an extrapolated 26,500/s. So a backlog still costs up to 15% of the capacity, which was not traced, but it no longer feeds itself.
 No gateway could clear this one in 5 s, so the docs state it as a rule for sizing.
-`BacklogTest` is expected to fail until the recovery takes only what queueing explains. It needs an idle machine, so CI skips it.
+`BacklogTest` is expected to fail until the recovery takes only what queueing explains. It needs an idle machine, so CI skips it. Its only run, on a busy machine, ended in an error of the script's clean-up, which is fixed. That run had 8 slow seconds, exactly the limit, so the test may not show the bug on every machine.
