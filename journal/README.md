@@ -24,6 +24,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [A member's own feed](member-feeds.md)
 - [The redesign on many machines](many-machines.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The reproduction scripts on 0.5.0](reproductions-of-050.md)
 
 ## Other entries
 
