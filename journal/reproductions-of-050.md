@@ -27,3 +27,11 @@ With seven members and a liar it held, on 58,519 entries. An upgrade from 0.4.0 
 
 **With a plan and retention it was no clean pass.** The checker's model lacked the terms of reservations, which explained 915 of its 919 reports. The other four concern two transactions that got `PDNG` after an earlier `RJCT DT01`.
 Neither was paid, and that answer is documented once the rejection is pruned. One rejection was. The other was about 115 s old under a retention of 60 s, but no logged horizon shows that it was pruned. That is not traced.
+
+## Seeds with observers, governance and disk loss, on `6a5fbbac`
+
+2,000 seeds from 900000 with four members held. Of 1,000 from 910000 with five, one stalled after a plan, and none violated safety. It is not traced, and may be [bug 1178](bugs/bug-1178-plan-promotes-lost-standby.md):
+
+```sh
+./tierlog simulate --seed 910936 --members 5 --governance --observers --disk-loss --trace
+```
