@@ -210,6 +210,8 @@ function readChange(decoder: Decoder, kind: number) {
 
 export function readNextEpoch(decoder: Decoder) {
   const seed = decoder.readHash();
+  // The processes that a recovery plan names matter only to replicas.
+  decoder.readExtension(() => decoder.readList(() => [decoder.readInt32(), decoder.readFixed(16)]));
   const doubleSigners = decoder.readList(decoder.readInt32);
   const kind = decoder.readByte();
   const changes =

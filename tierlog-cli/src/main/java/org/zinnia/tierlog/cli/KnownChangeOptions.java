@@ -72,8 +72,10 @@ final class KnownChangeOptions {
    *
    * @param carried all that the plan's epoch lacks, except those that the options give up
    * @param boundaries the encoded ones that prove them, from the first that the plan's log lacks
+   * @param epochs the chain that those boundaries end
    */
-  record KnownChanges(List<ConfigurationChange> carried, List<Bytes> boundaries) {}
+  record KnownChanges(
+      List<ConfigurationChange> carried, List<Bytes> boundaries, EpochChain epochs) {}
 
   /** Returns what a new plan, which resumes the latest epoch of {@code kept}, must carry. */
   KnownChanges fetchChanges(EpochChain kept) throws IOException {
@@ -137,7 +139,8 @@ final class KnownChangeOptions {
         known.getBoundaries(known.getLatestEpoch().getNumber()).stream()
             .dropWhile(boundary -> kept.hasBoundary(boundary.checkpoint()))
             .map(OrderCertificate::toBytes)
-            .toList());
+            .toList(),
+        known);
   }
 
   private static void checkRecordsApply(

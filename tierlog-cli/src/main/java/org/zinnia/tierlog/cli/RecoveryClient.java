@@ -5,14 +5,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.BoundaryOffers;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.client.TierlogException;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -20,12 +24,15 @@ import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Calls {@code Recover} on every replica of the current epoch, with or without a vote. */
@@ -36,6 +43,9 @@ final class RecoveryClient {
   /** Leaves room for the plan in a request. */
   private static final int MAX_BOUNDARY_BYTES = Limits.MAX_BUNDLE_BYTES;
 
+  private final ClientOptions options;
+  private final Set<Integer> ignoredNodes;
+  private final EpochChain epochs;
   private final Epoch epoch;
   private final List<OrderCertificate> boundaries;
   private final List<Integer> followers;
@@ -51,6 +61,9 @@ final class RecoveryClient {
 
   RecoveryClient(ClientOptions options, ClientContext context, Epoch epoch, LossConsentOptions loss)
       throws IOException {
+    this.options = options;
+    this.ignoredNodes = loss.getIgnoredNodes();
+    this.epochs = context.getEpochs();
     this.epoch = epoch;
     this.boundaries = context.getEpochs().getBoundaries(epoch.getNumber());
     Configuration configuration = epoch.getConfiguration();
@@ -99,16 +112,67 @@ final class RecoveryClient {
     return new RecoveryPlanner(epoch, reports);
   }
 
-  /** Returns the reports by member, after each voter has taken {@code certificate}. */
-  Map<Integer, RecoveryReport> submitPlan(RecoveryCertificate certificate) throws IOException {
+  /**
+   * Returns the report of a site at the address and with the certificate that the latest epoch of
+   * {@code discarded} lists, or null without an answer.
+   */
+  @Nullable RecoveryReport fetchUnlistedReport(int site, EpochChain discarded) {
+    Epoch latest = discarded.getLatestEpoch();
+    int node = latest.getConfiguration().getNodeId(site);
+    if (!latest.getConfiguration().hasNode(node)
+        || ignoredNodes.contains(epoch.getConfiguration().getNodeId(site))) {
+      return null;
+    }
+    try (ClientContext context = options.createContext()) {
+      context.getEpochs().addVerifiedBoundaries(discarded.getBoundaries(latest.getNumber()));
+      return options
+          .newClient(context)
+          .createStatusClient()
+          .recoverReplica(node, RecoverRequest.getDefaultInstance(), timeoutMs)
+          .thenApply(RecoveryClient::decodeReport)
+          .join();
+    } catch (IOException | CompletionException | IllegalArgumentException | TierlogException _) {
+      // That epoch may have revoked this client's key. The plan's summary lists the site as absent.
+      return null;
+    }
+  }
+
+  /** Returns those of the plan's term once its boundary is known, and else those of its epoch. */
+  ValidatorSet getVoters(RecoveryPlan plan) {
+    Epoch latest = epochs.getLatestEpoch();
+    return (latest.getTerm().number() >= plan.term() ? latest : epoch).getValidators();
+  }
+
+  /**
+   * Gives {@code certificate} to {@code voters} and to the sites that it promotes, and returns how
+   * many of the voters then report a trusted disk.
+   */
+  int submitPlan(RecoveryCertificate certificate, ValidatorSet voters) throws IOException {
+    RecoveryPlan plan = certificate.statement();
     ByteString encoding = WireBytes.encodeField(certificate);
-    return callReplicas(
-        epoch.getValidators().getMembers(),
-        member ->
-            RecoverRequest.newBuilder()
-                .setCertificate(encoding)
-                .addAllBoundaries(listMissingBoundaries(member))
-                .build());
+    Stream<Integer> promoted =
+        plan.promotedProcesses().stream()
+            .map(process -> epoch.getConfiguration().getNodeId(process.siteId()))
+            .filter(followers::contains);
+    Map<Integer, RecoveryReport> reports =
+        callReplicas(
+            Stream.concat(voters.getMembers().stream(), promoted).distinct().toList(),
+            node ->
+                RecoverRequest.newBuilder()
+                    .setCertificate(encoding)
+                    .addAllBoundaries(listMissingBoundaries(node))
+                    .build());
+    if (epochs.getLatestTerm() < plan.term()
+        && reports.values().stream()
+            .map(RecoveryReport::highest)
+            .anyMatch(highest -> highest.getView().getTerm() >= plan.term())) {
+      BoundaryFetcher.fetchOnce(epochs);
+    }
+    return (int)
+        voters.getMembers().stream()
+            .map(reports::get)
+            .filter(report -> report != null && report.isDiskTrusted())
+            .count();
   }
 
   /** Returns the boundaries that no voter had in its last report. */

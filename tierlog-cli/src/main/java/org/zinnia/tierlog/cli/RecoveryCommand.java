@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -96,6 +97,15 @@ final class RecoveryCommand {
         "recovery plan file %s does not name each member of epoch %d exactly once",
         file,
         epoch.getNumber());
+    List<Integer> namedSites = plan.promotedProcesses().stream().map(NamedProcess::siteId).toList();
+    Checks.checkArgument(
+        plan.listPromotedSites(epoch, baseBlock).stream()
+            .filter(namedSites::contains)
+            .toList()
+            .equals(namedSites),
+        "recovery plan file %s names processes of the sites %s, expected at most one for each site that it promotes",
+        file,
+        namedSites);
     Checks.checkArgument(
         lastCommit == null || plan.keepsCommit(lastCommit, epoch),
         "recovery plan file %s: last_commit proves no block that the plan keeps",

@@ -45,7 +45,10 @@ final class RecoveryProposeCommand implements Callable<Integer> {
       RecoveryPlan draft = planner.draftPlan(loss.createConsent(), Instant.now());
       KnownChangeOptions.KnownChanges known =
           loss.changes.fetchChanges(context.getEpochs().copyUntil(epoch.getNumber()));
-      RecoveryPlan plan = draft.withChanges(known.carried());
+      RecoveryPlan plan =
+          planner.namePromotedProcesses(
+              draft.withChanges(known.carried()),
+              site -> replicas.fetchUnlistedReport(site, known.epochs()));
       OrderCertificate lastCommit = planner.findLastCommit(plan).orElse(null);
       Proposal baseBlock = planner.findBaseBlock(plan).orElse(null);
       RecoverySummary summary = RecoverySummary.create(plan, lastCommit, baseBlock, epoch);

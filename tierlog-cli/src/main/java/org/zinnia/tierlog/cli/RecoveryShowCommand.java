@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -32,7 +33,9 @@ final class RecoveryShowCommand implements Callable<Integer> {
       RecoveryCommand.CheckedPlan checked =
           RecoveryCommand.readPlan(
               planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss);
-      replicas.createPlanner(output).checkPlan(checked.plan());
+      RecoveryPlanner planner = replicas.createPlanner(output);
+      planner.checkPlan(checked.plan());
+      planner.checkLostReplicas(checked.plan());
       RecoverySummary summary = checked.summary();
       output.printResult(summary, summary::formatText);
     }

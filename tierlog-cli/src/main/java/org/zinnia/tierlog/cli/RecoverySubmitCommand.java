@@ -2,7 +2,6 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +13,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
-import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -39,15 +37,17 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       Epoch epoch =
           RecoveryCommand.fetchEpoch(planFile, context.getEpochs(), client.epochOptions, loss);
       RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
-      RecoveryCertificate certificate =
-          assembleCertificate(
-              epoch.getValidators(),
-              RecoveryCommand.readPlan(
-                      planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss)
-                  .plan());
+      RecoveryCommand.CheckedPlan checked =
+          RecoveryCommand.readPlan(
+              planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss);
+      RecoveryCertificate certificate = assembleCertificate(epoch.getValidators(), checked.plan());
+      String errorSuffix =
+          checked.summary().absentPromotedSites().isEmpty()
+              ? ""
+              : ". " + checked.summary().describeAbsentSites();
       replicas.createPlanner(output).checkPlan(certificate.statement());
-      Result result = new Result(submitUntilRecovered(replicas, certificate));
-      replicas.checkLogCommits(describePromotions(certificate.statement()));
+      Result result = new Result(submitUntilRecovered(replicas, certificate, errorSuffix));
+      replicas.checkLogCommits(errorSuffix);
       output.printResult(
           result,
           () ->
@@ -56,45 +56,30 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private int submitUntilRecovered(RecoveryClient replicas, RecoveryCertificate certificate)
+  private int submitUntilRecovered(
+      RecoveryClient replicas, RecoveryCertificate certificate, String errorSuffix)
       throws IOException, InterruptedException {
     Epoch epoch = replicas.getEpoch();
-    int quorum = epoch.getValidators().getQuorum();
+
     long delayS = RecoveryPlan.TERM_DELAY_MS / 1000;
     long timeoutS = delayS + client.timeoutS;
     output.printProgress(
         "the replicas wait %d s, until no client accepts the previous log".formatted(delayS));
     long deadlineNs = System.nanoTime() + TimeUnit.SECONDS.toNanos(timeoutS);
     while (true) {
-      int trustedCount =
-          (int)
-              replicas.submitPlan(certificate).values().stream()
-                  .filter(RecoveryReport::isDiskTrusted)
-                  .count();
+      ValidatorSet voters = replicas.getVoters(certificate.statement());
+      int quorum = voters.getQuorum();
+      int trustedCount = replicas.submitPlan(certificate, voters);
       if (trustedCount >= quorum) {
         return trustedCount;
       }
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
             "%d replicas have a trusted disk after %d s, expected %d. The log may still resume; a replica that has restarted since the proposal needs a new plan%s"
-                .formatted(
-                    trustedCount, timeoutS, quorum, describePromotions(certificate.statement())));
+                .formatted(trustedCount, timeoutS, quorum, errorSuffix));
       }
       Thread.sleep(epoch.getParameters().blockTimeoutMs());
     }
-  }
-
-  private static String describePromotions(RecoveryPlan plan) {
-    List<Integer> members =
-        plan.listChanges().stream()
-            .flatMap(change -> change.getNoncesByPromotedMember().keySet().stream())
-            .distinct()
-            .sorted()
-            .toList();
-    return members.isEmpty()
-        ? ""
-        : ". This plan does not name the sites of members %s, which the carried changes promote: if the quorum needs them, propose a second plan, and sign it with the vote keys of the sites that vote now"
-            .formatted(members);
   }
 
   private RecoveryCertificate assembleCertificate(ValidatorSet validators, RecoveryPlan plan)

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -20,6 +21,9 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * @param firstIndexAtRisk the plan keeps every instruction of {@code keptTerm} below this index
  * @param keptTerm that of the log that it resumes. The disks may have forgotten a later one
  * @param keptUntilMs the log's time at that index
+ * @param promotedSites the standbys and learners that get a vote, and whose processes the plan
+ *     names
+ * @param absentPromotedSites the others that get one
  */
 record RecoverySummary(
     String digest,
@@ -29,6 +33,8 @@ record RecoverySummary(
     List<Integer> intactMembers,
     List<Integer> lostMembers,
     List<Integer> absentMembers,
+    List<Integer> promotedSites,
+    List<Integer> absentPromotedSites,
     long maxDiscardedHeight,
     int toleratedLiarCount,
     long firstIndexAtRisk,
@@ -46,6 +52,8 @@ record RecoverySummary(
     ValidatorSet validators = epoch.getValidators();
     List<Integer> lostMembers =
         plan.lostReplicas().stream().map(RecoveryPlan.LostReplica::member).toList();
+    List<Integer> promotedSites =
+        plan.promotedProcesses().stream().map(NamedProcess::siteId).toList();
     Checkpoint kept = lastCommit == null ? epoch.getStartCheckpoint() : lastCommit.checkpoint();
     return new RecoverySummary(
         Hash.compute(validators.createMessage(plan)).toHex(),
@@ -55,6 +63,10 @@ record RecoverySummary(
         plan.intactMembers(),
         lostMembers,
         plan.consent().ignoredMembers(),
+        promotedSites,
+        plan.listPromotedSites(epoch, baseBlock).stream()
+            .filter(site -> !promotedSites.contains(site))
+            .toList(),
         plan.consent().maxDiscardedHeight(),
         toleratedLiarCount,
         kept.logSize(),
@@ -68,6 +80,18 @@ record RecoverySummary(
   String describeRisk() {
     return "saved instructions from index %d on. If any plan has been carried out since %s, all that was saved after that plan is at risk too, whatever its index: this one resumes the log of term %d"
         .formatted(firstIndexAtRisk, Instant.ofEpochMilli(keptUntilMs), keptTerm);
+  }
+
+  private String describePromotions() {
+    return (promotedSites.isEmpty()
+            ? ""
+            : "\npromoted standbys and learners: sites " + promotedSites)
+        + (absentPromotedSites.isEmpty() ? "" : "\n" + describeAbsentSites());
+  }
+
+  String describeAbsentSites() {
+    return "The plan promotes the sites %s, which did not answer. If the quorum needs them, start them and propose a new plan. Once this one has been carried out, that needs the vote keys of the sites that vote then"
+        .formatted(absentPromotedSites);
   }
 
   String formatText() {
@@ -84,7 +108,7 @@ record RecoverySummary(
         drafted at %s, which must be after any earlier plan
         intact disk: members %s
         empty or old disk: members %s
-        ignored, with whatever only they hold: members %s
+        ignored, with whatever only they hold: members %s%s
         It resumes epoch %d from block %d, and assumes that no later block was committed.
         %s
         At risk are %s.
@@ -97,6 +121,7 @@ record RecoverySummary(
             intactMembers,
             lostMembers,
             absentMembers,
+            describePromotions(),
             epoch,
             height,
             evidence,

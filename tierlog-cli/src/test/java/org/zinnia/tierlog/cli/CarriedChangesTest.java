@@ -12,14 +12,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
-import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -206,10 +204,8 @@ class CarriedChangesTest {
     signPlan(proposePlan("--give-up-changes 2"), "--give-up-changes 2").assertSuccess();
   }
 
+  /** Bug 1202. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1202: a plan does not name the replicas that its carried changes promote",
-      withExceptions = IllegalStateException.class)
   @Timeout(400)
   void onePlanResumesALogWhoseQuorumNeedsACarriedPromotion() throws Exception {
     cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
@@ -225,9 +221,6 @@ class CarriedChangesTest {
 
     CommandResult result = submitPlan(proposePlan("--ignore-member 3"), "--ignore-member 3 ");
 
-    Checks.checkState(
-        !result.err().contains("members [4], which the carried changes promote"),
-        "the log needs a second plan");
     result.assertSuccess();
   }
 

@@ -139,6 +139,11 @@ public final class Engine {
     return safety.getState().view();
   }
 
+  /** Returns the term of the current round, which may have no view yet. */
+  public long getTerm() {
+    return new View(pacemaker.getRound(), 0).getTerm();
+  }
+
   public int getLeader() {
     return voter.getLeader();
   }
@@ -268,12 +273,23 @@ public final class Engine {
     if (highestCommit != null && isGivenUp(highestCommit)) {
       highestCommit = null;
     }
-    if (plan.engine().equals(validators.getEngine())
-        && plan.containsNonce(host.getProcessNonce())) {
-      onVerifiedCertificate(plan.certificate());
-      recovery.assumeCertificate(highest);
+    if (plan.containsNonce(host.getProcessNonce()) && validators.contains(config.self())) {
+      if (plan.engine().equals(validators.getEngine())) {
+        onVerifiedCertificate(plan.certificate());
+      }
+      // That includes the next epoch if the plan's block ends its own.
+      if (validators.getGenesisCertificate().getProposal().height() <= plan.getHeight()) {
+        recovery.assumeCertificate(highest);
+      }
     }
     recovery.restrictAssumption(plan.term());
+  }
+
+  /** Reports that the previous epoch has ended in a view of the plan's term, after its delay. */
+  public void skipTermDelay() {
+    if (termChange != null) {
+      termChange.skipDelay();
+    }
   }
 
   /**

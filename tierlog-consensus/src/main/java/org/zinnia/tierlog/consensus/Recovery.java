@@ -220,6 +220,9 @@ final class Recovery {
         && config.validators().verifyCertificate(proposal.getJustify())) {
       checkForRollback(proposal.getJustify());
     }
+    if (host.namesOtherProcess(proposal)) {
+      return;
+    }
     for (Nonce committed : proposal.getNonces()) {
       if (!isAwaitingNonce()) {
         return;
@@ -330,7 +333,8 @@ final class Recovery {
   private boolean maySignIn(long round) {
     return (getStage().isRecovered()
             || (stage == RecoveryStage.CERTIFICATE_ASSUMED && round >= firstAssumedRound))
-        && !isAwaitingTopLayer();
+        && !isAwaitingTopLayer()
+        && host.maySignInTerm(new View(round, 0).getTerm());
   }
 
   private boolean isAwaitingNonce() {

@@ -24,6 +24,18 @@ public interface RecoveryHost {
   /** Returns the nonce by which a recovery plan names this process and its present loss of data. */
   Nonce getProcessNonce();
 
+  /**
+   * Returns whether the recovery plan of {@code term}, if one is needed, lets this process sign.
+   */
+  default boolean maySignInTerm(long term) {
+    return true;
+  }
+
+  /** Returns whether {@code proposal} gives the vote to another process, whatever nonces it has. */
+  default boolean namesOtherProcess(Proposal proposal) {
+    return false;
+  }
+
   /** Returns an unpredictable nonce that is newer than every proposal reported as committed. */
   Nonce drawNonce();
 

@@ -45,6 +45,11 @@ final class TermChange {
     nextTimeoutVote.restart(RecoveryPlan.TERM_DELAY_MS);
   }
 
+  /** Reports that a quorum has waited already, in an earlier epoch. */
+  void skipDelay() {
+    nextTimeoutVote.expire();
+  }
+
   QuorumCertificate getBase() {
     return plan.certificate();
   }

@@ -53,7 +53,7 @@ public final class LaneFixture {
     epochs = new EpochChain(cluster.getEpoch());
     outbox = new Outbox(0, listener, clock);
     syncQueue = new SyncQueue(store, listener);
-    diskTrust = new DiskTrust(keys, epochs, store, syncQueue, listener, new Random(1), marker);
+    diskTrust = new DiskTrust(keys, epochs, store, syncQueue, listener, new Random(1), marker, 0);
     diskMonitor = new DiskMonitor(clock, syncQueue);
     clockMonitor = new ClockMonitor(0, clock, outbox);
     misbehavior = new MisbehaviorRecord(clock, listener);

@@ -155,7 +155,14 @@ public final class Replica {
     this.outbox = new Outbox(keys.member(), observedNetwork, clock);
     this.diskTrust =
         new DiskTrust(
-            keys, epochs, store, syncQueue, listener, random, store.getRecoveredState().marker());
+            keys,
+            epochs,
+            store,
+            syncQueue,
+            listener,
+            random,
+            store.getRecoveredState().marker(),
+            wallClockMs);
 
     this.diskMonitor = new DiskMonitor(clock, syncQueue);
     this.clockMonitor = new ClockMonitor(keys.member(), clock, outbox);
@@ -213,6 +220,16 @@ public final class Replica {
     terms.addStoredBoundaries(store.getBoundaries());
     Epoch epoch = epochs.getEpochAfter(isRestoringTip ? 0 : store.getCommittedHeight());
     EpochStart start = EpochStart.createAtTip(epoch, recovered.tip(), recovered.engineStates());
+    diskTrust.inspectStoredBoundaries();
+    if (start.lastBlock() == null && isNamedVoter(epoch)) {
+      start =
+          new EpochStart(
+              epoch,
+              null,
+              start.logAccumulator(),
+              start.engineStates(),
+              inheritStage(RecoveryStage.NONCE_COMMITTED, epoch));
+    }
     counters = new StreamCounters(recovered.tip().nextSequences());
     runtime = createRuntime(start);
     runtime.getLoadMeter().restoreLoad(store);
@@ -392,6 +409,11 @@ public final class Replica {
     nonceRequester.requestCommit(nonce);
   }
 
+  /** Returns the nonce by which a recovery plan names this process. */
+  public Nonce getProcessNonce() {
+    return diskTrust.getProcessNonce();
+  }
+
   public RecoveryReport createRecoveryReport() {
     return new RecoveryReporter(epochs, store, diskTrust, sync.getServer())
         .createReport(runtime, isRestoringTip);
@@ -408,6 +430,11 @@ public final class Replica {
   private void followLatestEpoch() {
     if (NodeIds.isObserver(identity.getLatestId())) {
       runtime.demoteToFollower();
+    } else if (runtime.isValidator()
+        && !runtime.isVoter()
+        && getEpoch().getNumber() == epochs.getLatestEpoch().getNumber()) {
+      // A plan has given up the switch. The lanes lack the blocks that were copied meanwhile.
+      resumeFromStore();
     }
     runLogCheck(
         () -> {
@@ -800,15 +827,7 @@ public final class Replica {
     Epoch epoch = epochs.getEpoch(getEpoch().getNumber() + 1);
     EpochStart start =
         new EpochStart(
-            epoch,
-            null,
-            previous.getLogAccumulator(),
-            List.of(),
-            promotionRequester.isOwnPromotion(boundary.checkpoint())
-                ? RecoveryStage.NONCE_COMMITTED
-                : runtime.isVoter()
-                    ? inheritStage(previous.getEngine().getRecoveryStage(), epoch)
-                    : RecoveryStage.WAITING);
+            epoch, null, previous.getLogAccumulator(), List.of(), selectFirstStage(epoch));
     EpochRuntime nextRuntime = createRuntime(start);
     nextRuntime.inheritLoad(runtime);
     runtime = nextRuntime;
@@ -829,6 +848,35 @@ public final class Replica {
                 !previous.hasNode(early.sender())
                     || previous.hasSameReplica(early.sender(), current))
         .forEach(this::dispatch);
+  }
+
+  /**
+   * Returns the stage in which this process enters {@code next}, whose boundary it has just
+   * committed.
+   */
+  private RecoveryStage selectFirstStage(Epoch next) {
+    if (diskTrust.inspectBoundary(next.getStartCheckpoint())) {
+      return RecoveryStage.WAITING;
+    }
+    if (promotionRequester.isOwnPromotion(next.getStartCheckpoint())) {
+      return RecoveryStage.NONCE_COMMITTED;
+    }
+    if (isNamedVoter(next)) {
+      return inheritStage(RecoveryStage.NONCE_COMMITTED, next);
+    }
+    return runtime.isVoter()
+        ? inheritStage(runtime.getTopLayer().getEngine().getRecoveryStage(), next)
+        : RecoveryStage.WAITING;
+  }
+
+  /**
+   * No other process of the site signs in an epoch whose boundary names this one, until a later
+   * nonce commits.
+   */
+  private boolean isNamedVoter(Epoch epoch) {
+    Configuration configuration = epoch.getConfiguration();
+    return diskTrust.isNamedBy(epoch.getStartCheckpoint())
+        && configuration.isVoter(identity.keys().getNodeId(configuration));
   }
 
   /** Without its keys of {@code next}, a replica would store and send invalid signatures. */

@@ -195,6 +195,10 @@ final class TermExchange {
     if (epoch.getTerm().number() <= epochs.getLatestTerm()) {
       return new Comparison(start.source(), epoch, start.newBoundaries());
     }
+    if (witness.isNamedIn(start.newBoundaries())) {
+      // A restart would repair the chain too, but the next process has another nonce.
+      epochs.replaceBoundaries(start.newBoundaries());
+    }
     for (OrderCertificate boundary : start.newBoundaries()) {
       epochs.addVerifiedBoundaries(List.of(boundary));
       if (!boundary.checkpoint().equals(findBoundary(boundary.checkpoint().epoch()))) {

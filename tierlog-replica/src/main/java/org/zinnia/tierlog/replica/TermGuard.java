@@ -143,12 +143,19 @@ final class TermGuard {
     }
     runtime
         .getTopLayer()
-        .setPlanChanges(
+        .setTermStart(
             plan.term(),
             new ChangeHistory(epochs.copyUntil(epoch.getNumber()))
-                .selectMissing(plan.listChanges()));
-    if (runtime.getTopLayer().onRecoveryPlan(plan) && plan.engine().epoch() == epoch.getNumber()) {
+                .selectMissing(plan.listChanges()),
+            plan.listNamedProcesses(epochs.getEpoch(plan.engine().epoch()).getConfiguration()));
+    if (!runtime.getTopLayer().onRecoveryPlan(plan)) {
+      return;
+    }
+    if (plan.engine().epoch() == epoch.getNumber()) {
       epochs.discardBoundaries(plan.engine().epoch(), plan::givesUpBoundary);
+    } else if (epochs.getBoundaries(epoch.getNumber()).getLast().certificate().getView().getTerm()
+        == plan.term()) {
+      runtime.getTopLayer().getEngine().skipTermDelay();
     }
   }
 

@@ -1,11 +1,13 @@
 package org.zinnia.tierlog.replica;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.service.DiskTrust;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
@@ -44,11 +46,18 @@ final class TermWitness {
     return true;
   }
 
+  /** Returns whether {@code branch} names this process, and continues the boundaries of its log. */
+  boolean isNamedIn(List<OrderCertificate> branch) {
+    return branch.stream().anyMatch(boundary -> trust.isNamedBy(boundary.checkpoint()))
+        && branch.getFirst().checkpoint().epoch() >= store.getBoundaries().size();
+  }
+
   /** Returns whether this process knows of every term that its member has helped to start. */
   boolean canConfirmTerm() {
     return isLogComplete()
         && (trust.isIntact()
             || isOwnPromotion.test(epochs.getLatestEpoch().getStartCheckpoint())
+            || trust.isNamedBy(epochs.getLatestEpoch().getStartCheckpoint())
             || (plan != null
                 && plan.containsNonce(trust.getProcessNonce())
                 && plan.term() <= epochs.getLatestTerm()));

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.core.service;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.RecoveryStage;
@@ -12,7 +14,9 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -23,6 +27,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  */
 public final class DiskTrust {
   private final int self;
+  private final int siteId;
+  private final long startedAtMs;
   private final EpochChain epochs;
   private final StartNonces nonces;
   private final SafetyStore store;
@@ -52,6 +58,7 @@ public final class DiskTrust {
   private boolean hasClaimedMark;
   private StartNonces.@Nullable Rival reportedRival;
 
+  /** {@code startedAtMs} is the Unix time at which this process has started. */
   public DiskTrust(
       Keyring keys,
       EpochChain epochs,
@@ -59,8 +66,11 @@ public final class DiskTrust {
       SyncQueue syncQueue,
       ReplicaListener listener,
       RandomGenerator random,
-      RecoveryMarker marker) {
+      RecoveryMarker marker,
+      long startedAtMs) {
     this.self = keys.member();
+    this.siteId = keys.getSiteId();
+    this.startedAtMs = startedAtMs;
     this.epochs = epochs;
     this.nonces = new StartNonces(keys, epochs, store.getDirectoryId(), store.getStartIds());
     this.store = store;
@@ -68,7 +78,7 @@ public final class DiskTrust {
     this.listener = listener;
     this.random = random;
     this.marker = marker;
-    this.processNonce = Nonce.draw(random);
+    this.processNonce = nonces.drawProcessNonce(random);
   }
 
   public boolean isTrusted(EngineId engine) {
@@ -96,6 +106,65 @@ public final class DiskTrust {
       if (isUnconfirmed()) {
         setMarker(RecoveryMarker.BOTH);
       }
+    }
+  }
+
+  /** Returns whether {@code boundary} starts the term of a plan that names this very process. */
+  public boolean isNamedBy(Checkpoint boundary) {
+    return boundary.listNamedProcesses().contains(new NamedProcess(siteId, processNonce));
+  }
+
+  /** Returns whether {@code boundary} names another process of this site. */
+  public boolean isOtherProcessNamedBy(Checkpoint boundary) {
+    return namesSite(boundary) && !isNamedBy(boundary);
+  }
+
+  private boolean namesSite(Checkpoint boundary) {
+    return boundary.listNamedProcesses().stream().anyMatch(named -> named.siteId() == siteId);
+  }
+
+  /** Returns whether one of {@code processes} is of this site, and has another data directory. */
+  public boolean isSupersededBy(List<NamedProcess> processes) {
+    return !ignoresRivals
+        && processes.stream()
+            .anyMatch(named -> named.siteId() == siteId && !nonces.isOfOwnDirectory(named.nonce()));
+  }
+
+  /**
+   * Reports a committed boundary, and returns whether it supersedes this process, whose stage must
+   * then not carry over.
+   */
+  public boolean inspectBoundary(Checkpoint boundary) {
+    if (!isSupersededBy(boundary.listNamedProcesses())
+        || (isTopLayerTrusted() && boundary.height() <= store.getNonceHeight())) {
+      return false;
+    }
+    onSuperseded(Objects.requireNonNull(boundary.nextEpoch()).getTerm().number());
+    return true;
+  }
+
+  /**
+   * Does the same after a start or a snapshot, for the last boundary that has chosen its process.
+   */
+  public void inspectStoredBoundaries() {
+    store.getBoundaries().reversed().stream()
+        .map(OrderCertificate::checkpoint)
+        .filter(boundary -> namesSite(boundary) || boundary.promotesMember(self))
+        .findFirst()
+        .ifPresent(this::inspectBoundary);
+  }
+
+  /**
+   * Reports that the process which a plan has named in place of this one may sign in {@code term}.
+   * A term's number is the time of its plan's draft, which decides only which of the two goes on.
+   */
+  public void onSuperseded(long term) {
+    String evidence = "the recovery plan of term " + term + " names another process";
+    if (hasCommittedNonce && startedAtMs / 1000 < term) {
+      fenceProcess(evidence);
+    } else if (isTopLayerTrusted()) {
+      hasCommittedNonce = false;
+      markStale(evidence);
     }
   }
 
@@ -314,7 +383,7 @@ public final class DiskTrust {
   private void markStale(String evidence) {
     setMarker(RecoveryMarker.BOTH);
     // A plan that named this process was for an earlier loss.
-    processNonce = Nonce.draw(random);
+    processNonce = nonces.drawProcessNonce(random);
     planTerm = Long.MAX_VALUE;
     listener.onDiskStale(evidence);
   }

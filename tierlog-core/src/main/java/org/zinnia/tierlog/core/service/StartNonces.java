@@ -78,6 +78,16 @@ final class StartNonces {
     return nonce;
   }
 
+  /** Draws the nonce by which a recovery plan names this process. It has only the start's tag. */
+  Nonce drawProcessNonce(RandomGenerator random) {
+    return addStartTag(Nonce.draw(random), startIds.getLast(), HIGH_TAG_MASK);
+  }
+
+  /** Returns whether this process or a predecessor on its directory has drawn {@code nonce}. */
+  boolean isOfOwnDirectory(Nonce nonce) {
+    return startIds.stream().anyMatch(id -> hasStartTag(nonce, id));
+  }
+
   /** Returns null unless another process of this member drew {@code nonce} of {@code block}. */
   @Nullable Rival findRival(Proposal block, Nonce nonce) {
     return decodeRival(block.getEngine().epoch(), block.getHeight() - 1, nonce);
@@ -100,7 +110,7 @@ final class StartNonces {
     long baseHeight =
         maxBaseHeight - ((maxBaseHeight - (nonce.high() >>> HEIGHT_SHIFT)) & HEIGHT_MASK);
     return !ownNonces.contains(nonce) && nonce.equals(addMemberTag(nonce, baseHeight))
-        ? new Rival(baseHeight, startIds.stream().anyMatch(id -> hasStartTag(nonce, id)))
+        ? new Rival(baseHeight, isOfOwnDirectory(nonce))
         : null;
   }
 

@@ -62,12 +62,6 @@ final class SimulatedOperators {
       return false;
     }
     if (needsPlan) {
-      if (cluster.getSpec().hasObservers()) {
-        // Restored disks may know no site that has the boundaries, so the command supplies them.
-        cluster.getMachines().stream()
-            .filter(machine -> machine.getStatus() != null)
-            .forEach(Machine::addBoundaries);
-      }
       submitPlan(signPlan());
       cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
     }
@@ -80,8 +74,31 @@ final class SimulatedOperators {
     return true;
   }
 
+  /**
+   * Signs what {@code recovery propose} drafts: from all running replicas, with all known changes.
+   */
   RecoveryCertificate signPlan() {
-    return signPlan(listVoters());
+    List<Machine> running = listRunningMachines();
+    Configuration configuration = findPlanEpoch(running).getConfiguration();
+    List<Machine> reporters =
+        running.stream()
+            .filter(machine -> configuration.hasNode(configuration.getNodeId(machine.getSiteId())))
+            .toList();
+    return carryChanges(signPlan(reporters).statement(), cluster.getEpochs());
+  }
+
+  private List<Machine> listRunningMachines() {
+    return cluster.getMachines().stream()
+        .filter(machine -> machine.isHonest() && machine.getStatus() != null)
+        .toList();
+  }
+
+  private Epoch findPlanEpoch(List<Machine> reporters) {
+    return cluster.getEpoch(
+        reporters.stream()
+            .mapToLong(machine -> machine.getLog().getBoundaries().size())
+            .max()
+            .orElseThrow());
   }
 
   private List<Machine> listVoters() {
@@ -97,12 +114,7 @@ final class SimulatedOperators {
   }
 
   RecoveryCertificate signPlan(List<Machine> reporters, long maxDiscardedHeight) {
-    Epoch epoch =
-        cluster.getEpoch(
-            reporters.stream()
-                .mapToLong(machine -> machine.getLog().getBoundaries().size())
-                .max()
-                .orElseThrow());
+    Epoch epoch = findPlanEpoch(reporters);
     Map<Integer, RecoveryReport> reports =
         reporters.stream()
             .collect(
@@ -119,6 +131,17 @@ final class SimulatedOperators {
                 new LossConsent(absentMembers, maxDiscardedHeight),
                 Instant.ofEpochMilli(
                     Machine.START_UNIX_TIME_MS + cluster.getScheduler().getNowMs()));
+    return certifyPlan(plan, epoch);
+  }
+
+  /** Names the running processes of the sites that {@code draft} promotes, and signs it. */
+  private RecoveryCertificate certifyPlan(RecoveryPlan draft, Epoch epoch) {
+    Map<Integer, RecoveryReport> reports = new TreeMap<>();
+    for (Machine machine : listRunningMachines()) {
+      reports.put(
+          epoch.getConfiguration().getNodeId(machine.getSiteId()), machine.createRecoveryReport());
+    }
+    RecoveryPlan plan = new RecoveryPlanner(epoch, reports).namePromotedProcesses(draft, _ -> null);
     return new RecoveryCertificate(
         plan,
         signMessage(
@@ -131,15 +154,25 @@ final class SimulatedOperators {
     RecoveryPlan plan =
         draft.withChanges(
             new ChangeHistory(kept).selectMissing(new ChangeHistory(known).listChanges()));
-    Epoch epoch = kept.getLatestEpoch();
-    return new RecoveryCertificate(
-        plan,
-        signMessage(
-            epoch, epoch.getValidators().createMessage(plan), SimulatedKeys::findVoteSigner));
+    return certifyPlan(plan, kept.getLatestEpoch());
   }
 
+  /**
+   * Calls the replicas that {@code recovery submit} calls: the voters, and the listed sites that
+   * the plan promotes.
+   */
   void submitPlan(RecoveryCertificate certificate) {
-    cluster.getMachines().forEach(machine -> machine.submitRecoveryPlan(certificate));
+    RecoveryPlan plan = certificate.statement();
+    Configuration configuration = cluster.getEpoch(plan.engine().epoch()).getConfiguration();
+    for (Machine machine : cluster.getMachines()) {
+      int site = machine.getSiteId();
+      int node = configuration.getNodeId(site);
+      if (configuration.isVoter(node)
+          || (configuration.hasNode(node)
+              && plan.promotedProcesses().stream().anyMatch(process -> process.siteId() == site))) {
+        machine.callRecover(certificate);
+      }
+    }
   }
 
   /** Starts all lanes afresh, by a governance record with a change that does not matter. */

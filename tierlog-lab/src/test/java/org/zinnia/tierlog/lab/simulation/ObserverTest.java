@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -31,6 +30,7 @@ import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.replica.DiscardedLogException;
@@ -337,11 +337,10 @@ class ObserverTest {
     assertThat(observers.waitUntilCurrent()).hasSize(3);
   }
 
+  /** Bug 1178. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1178: a plan does not name a standby that its own block promotes",
-      withExceptions = AssertionError.class)
   void onePlanResumesFromABoundaryThatPromotesALostDisk() {
+    spec = spec.withProtocolVersion(ProtocolVersion.LATEST);
     assertThat(resumeFromUncommittedSwitch(1)).isTrue();
   }
 

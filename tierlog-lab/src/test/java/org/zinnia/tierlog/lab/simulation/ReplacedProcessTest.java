@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -30,6 +30,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -40,6 +41,7 @@ class ReplacedProcessTest {
   private static final int STALL_MS = 10_000;
 
   private Cluster cluster;
+  private int protocolVersion = ClusterSpec.DEFAULT_PROTOCOL_VERSION;
 
   /** The engines whose messages the members' first hosts drop. */
   private Predicate<EngineId> isDropped = _ -> false;
@@ -341,13 +343,10 @@ class ReplacedProcessTest {
     assertThat(replacement.getFenceCount()).isZero();
   }
 
-  /** The plan names the replacement, and never reaches the process that it replaces. */
+  /** Bug 1176: the plan names the replacement, and never reaches the process that it replaces. */
   @Test
-  @ExpectedToFail(
-      value =
-          "Bug 1176: a process that a plan has replaced votes until the other's nonce is proposed",
-      withExceptions = AssertionError.class)
   void aProcessThatAPlanHasReplacedSignsNothingInItsTerm() {
+    protocolVersion = ProtocolVersion.LATEST;
     startCluster(7, 3);
     Machine earlier = getMachine(3);
     Machine replacement = getMachine(7);
@@ -365,6 +364,52 @@ class ReplacedProcessTest {
 
     Checks.checkState(!replacementVotes.isEmpty(), "the replacement has not voted");
     assertThat(earlierVotes).noneMatch(replacementVotes::contains);
+    assertThat(earlier.getFenceCount()).isOne();
+    assertThat(replacement.getStatus().isActive()).isTrue();
+  }
+
+  /** Bug 1176: its disk matches its mark, and the log is stalled when it has reached the term. */
+  @ParameterizedTest(name = "receivesPlan={0}")
+  @ValueSource(booleans = {false, true})
+  void anEarlierHostThatRestartsSignsNothingBesideTheProcessThatAPlanNames(boolean receivesPlan) {
+    protocolVersion = ProtocolVersion.LATEST;
+    startCluster(7, 3);
+    Machine earlier = getMachine(3);
+    Machine replacement = getMachine(7);
+    earlier.killProcess();
+    silencedMachine = replacement;
+    censoredMember = 3;
+    restartOnEmptyDisks(Fixtures.getMachines(cluster, 7, 1, 2, 4));
+    List<Machine> reporters = Fixtures.getMachines(cluster, 0, 1, 2, 7, 4, 5, 6);
+    RecoveryCertificate plan = new SimulatedOperators(cluster).signPlan(reporters);
+    reporters.forEach(machine -> machine.submitRecoveryPlan(plan));
+    List<Statement> signed = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onSignatureSent(Machine machine, Statement statement) {
+            if (machine.equals(earlier)) {
+              signed.add(statement);
+            }
+          }
+        });
+
+    earlier.startProcess();
+    if (receivesPlan) {
+      earlier.submitRecoveryPlan(plan);
+    }
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + STALL_MS);
+
+    assertThat(cluster.getLatestEpoch().getTerm().number()).isPositive();
+    assertThat(signed)
+        .noneMatch(
+            statement ->
+                statement.engine().epoch() > 0
+                    || (statement instanceof ViewStatement answer && answer.view().getTerm() > 0)
+                    || (statement instanceof VoteStatement vote && vote.view().getTerm() > 0));
+    assertThat(earlier.getStatus() == null || !earlier.createRecoveryReport().isDiskTrusted())
+        .as("the earlier host has exited or is untrusted")
+        .isTrue();
   }
 
   /** Returns a growing list of the votes of {@code voter} from {@code firstHeight} on. */
@@ -401,7 +446,10 @@ class ReplacedProcessTest {
           }
         };
     ClusterSpec spec =
-        Fixtures.addHooks(ClusterSpec.create(memberCount, 1, NetworkProfile.LOCAL), hooks);
+        Fixtures.addHooks(
+            ClusterSpec.create(memberCount, 1, NetworkProfile.LOCAL)
+                .withProtocolVersion(protocolVersion),
+            hooks);
     for (int index = 0; index < movingMembers.length; index++) {
       spec =
           spec.withMachine(

@@ -46,6 +46,7 @@ final class BlockBuilder {
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
   private final LongFunction<@Nullable ConfigurationChange> changeFinder;
+  private final TermStart termStart;
   private final ExecutedStates executedStates;
   private final Deadline nextEmptyBlock;
 
@@ -65,6 +66,7 @@ final class BlockBuilder {
       StatusTable statuses,
       EvidencePool evidencePool,
       LongFunction<@Nullable ConfigurationChange> changeFinder,
+      TermStart termStart,
       ExecutedStates executedStates) {
     this.clock = clock;
     this.keys = keys;
@@ -76,6 +78,7 @@ final class BlockBuilder {
     this.statuses = statuses;
     this.evidencePool = evidencePool;
     this.changeFinder = changeFinder;
+    this.termStart = termStart;
     this.executedStates = executedStates;
     this.nextEmptyBlock = new Deadline(clock);
   }
@@ -209,7 +212,8 @@ final class BlockBuilder {
             state.getKey(),
             state.getValue(),
             seedSignature,
-            change),
+            change,
+            termStart.listNamedProcesses(view.getTerm())),
         seedSignature,
         evidence);
   }

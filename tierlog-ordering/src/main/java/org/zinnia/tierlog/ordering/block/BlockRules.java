@@ -16,7 +16,9 @@ import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -125,6 +127,12 @@ final class BlockRules {
     return view.getTerm() > epoch.getTerm().number();
   }
 
+  /** Carried changes are valid only if the version has the format after them. */
+  static boolean supportsNamedProcesses(Epoch epoch, @Nullable ConfigurationChange change) {
+    return change instanceof CarriedChanges
+        || epoch.getConfiguration().version() >= ProtocolVersion.NAMED_PROCESSES;
+  }
+
   SeedStatement getSeedStatement() {
     return new SeedStatement(epoch.getValidators().getEngine(), epoch.getSeed());
   }
@@ -148,7 +156,8 @@ final class BlockRules {
       long executedHeight,
       Hash stateDigest,
       @Nullable Bytes seedSignature,
-      @Nullable ConfigurationChange change) {
+      @Nullable ConfigurationChange change,
+      List<NamedProcess> namedProcesses) {
     return new Checkpoint(
         epoch.getNumber(),
         parent.ref().height() + 1,
@@ -160,7 +169,11 @@ final class BlockRules {
         seedSignature == null
             ? null
             : createNextEpoch(
-                epoch.getTerm().createNext(parent.view(), view), log.cut(), seedSignature, change));
+                epoch.getTerm().createNext(parent.view(), view),
+                log.cut(),
+                seedSignature,
+                change,
+                namedProcesses));
   }
 
   static Hash computeSeed(Term term, Bytes seedSignature) {
@@ -168,11 +181,16 @@ final class BlockRules {
   }
 
   private static NextEpoch createNextEpoch(
-      Term term, List<LaneTip> cut, Bytes seedSignature, @Nullable ConfigurationChange change) {
+      Term term,
+      List<LaneTip> cut,
+      Bytes seedSignature,
+      @Nullable ConfigurationChange change,
+      List<NamedProcess> namedProcesses) {
     return new NextEpoch(
         computeSeed(term, seedSignature),
         cut.stream().flatMap(tip -> tip.doubleSigners().stream()).sorted().toList(),
-        change);
+        change,
+        namedProcesses);
   }
 
   /**
@@ -215,6 +233,11 @@ final class BlockRules {
     String changeFault = change == null ? null : change.findFault(epoch, checkpoint.timestampMs());
     if (changeFault != null) {
       return "its configuration change is invalid: " + changeFault;
+    }
+    if (!checkpoint.listNamedProcesses().isEmpty()
+        && !(startsTerm(proposal.getView()) && supportsNamedProcesses(epoch, change))) {
+      return "it names processes, but starts no term of protocol version "
+          + ProtocolVersion.NAMED_PROCESSES;
     }
     LaneEvidence evidence = block.evidence();
     if (evidence != null
@@ -294,6 +317,7 @@ final class BlockRules {
             checkpoint.executedHeight(),
             stateDigest,
             block.seedSignature(),
-            checkpoint.getConfigurationChange()));
+            checkpoint.getConfigurationChange(),
+            checkpoint.listNamedProcesses()));
   }
 }

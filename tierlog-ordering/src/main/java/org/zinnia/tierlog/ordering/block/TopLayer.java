@@ -32,6 +32,7 @@ import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -140,6 +141,7 @@ public final class TopLayer extends TierHost {
             statuses,
             evidencePool,
             this::findConfigurationChange,
+            termStart,
             executedStates);
     this.reporter = new StatusReporter(services.clock(), epoch, lanes, executedStates);
     this.probe = new StatusProbe(services.clock(), services.outbox(), epoch, lanes, statuses);
@@ -237,9 +239,27 @@ public final class TopLayer extends TierHost {
     return false;
   }
 
-  /** Takes the term of a verified plan, and those of its changes that this epoch lacks. */
-  public void setPlanChanges(long term, List<ConfigurationChange> changes) {
-    termStart.setPlan(term, changes);
+  /**
+   * Takes the term of a verified plan, those of its changes that this epoch lacks, and its named
+   * processes.
+   */
+  public void setTermStart(
+      long term, List<ConfigurationChange> changes, List<NamedProcess> processes) {
+    termStart.setPlan(term, changes, processes);
+  }
+
+  @Override
+  public boolean maySignInTerm(long term) {
+    return !termStart.lacksPlan(term) && !isSupersededIn(term);
+  }
+
+  private boolean isSupersededIn(long term) {
+    return services.diskTrust().isSupersededBy(termStart.listNamedProcesses(term));
+  }
+
+  @Override
+  public boolean namesOtherProcess(Proposal proposal) {
+    return services.diskTrust().isOtherProcessNamedBy(proposal.getBlock().checkpoint());
   }
 
   /** Returns the height of the newest block in the store, committed or not. */
@@ -426,6 +446,10 @@ public final class TopLayer extends TierHost {
     }
     if (chain.holds(engine.getHighestCertificate().getProposal())) {
       lastHeldCertificate = engine.getHighestCertificate();
+    }
+    if (isSupersededIn(engine.getTerm())) {
+      // Otherwise a disk that may not sign would count as trusted, and prevent another plan.
+      services.diskTrust().onSuperseded(engine.getTerm());
     }
     overdueWork = pollMonitor();
     engine.poll();

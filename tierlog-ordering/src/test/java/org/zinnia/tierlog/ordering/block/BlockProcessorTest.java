@@ -46,7 +46,8 @@ class BlockProcessorTest {
             0,
             parent.checkpoint().stateDigest(),
             seedSignature,
-            null);
+            null,
+            List.of());
     Proposal boundary =
         new Proposal(
             View.FIRST,
@@ -76,7 +77,8 @@ class BlockProcessorTest {
             0,
             parent.checkpoint().stateDigest(),
             null,
-            null);
+            null,
+            List.of());
     QuorumCertificate forged =
         new QuorumCertificate(
             new VoteStatement(
@@ -111,7 +113,8 @@ class BlockProcessorTest {
             0,
             parent.checkpoint().stateDigest(),
             null,
-            null);
+            null,
+            List.of());
     Proposal block =
         new Proposal(
             View.FIRST,

@@ -341,7 +341,15 @@ class BlockRulesTest {
     return new Block(
         cut,
         rules.createCheckpoint(
-            parent, View.FIRST, log, timestampMs, executedHeight, Hash.ZERO, seedSignature, record),
+            parent,
+            View.FIRST,
+            log,
+            timestampMs,
+            executedHeight,
+            Hash.ZERO,
+            seedSignature,
+            record,
+            List.of()),
         seedSignature,
         evidence);
   }

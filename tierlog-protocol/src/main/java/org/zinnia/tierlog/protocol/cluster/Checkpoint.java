@@ -106,6 +106,16 @@ public record Checkpoint(
     return nextEpoch == null ? null : nextEpoch.change();
   }
 
+  public List<NamedProcess> listNamedProcesses() {
+    return nextEpoch == null ? List.of() : nextEpoch.namedProcesses();
+  }
+
+  /** Returns whether {@link #listChanges} gives {@code member} a vote, or another voting site. */
+  public boolean promotesMember(int member) {
+    return listChanges().stream()
+        .anyMatch(change -> change.getNoncesByPromotedMember().containsKey(member));
+  }
+
   public Hash computeDigest() {
     return Domain.CHECKPOINT.computeHash(this);
   }

@@ -14,9 +14,13 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  *
  * @param doubleSigners the members that evidence of the ending epoch names, in ascending order
  * @param change null if the epoch ends on schedule
+ * @param namedProcesses those of the recovery plan whose term this starts, or else empty
  */
 public record NextEpoch(
-    Hash seed, List<Integer> doubleSigners, @Nullable ConfigurationChange change)
+    Hash seed,
+    List<Integer> doubleSigners,
+    @Nullable ConfigurationChange change,
+    List<NamedProcess> namedProcesses)
     implements Encodable {
   private static final int NO_CHANGE = 0;
   private static final int GOVERNANCE_RECORD = 1;
@@ -26,8 +30,14 @@ public record NextEpoch(
 
   public NextEpoch {
     doubleSigners = List.copyOf(doubleSigners);
+    namedProcesses = List.copyOf(namedProcesses);
     // A seed with an invalid term is rejected here, as a decoding error, so getTerm cannot throw.
     Term _ = Term.readSeed(seed);
+  }
+
+  /** Creates a transition that names no process. */
+  public NextEpoch(Hash seed, List<Integer> doubleSigners, @Nullable ConfigurationChange change) {
+    this(seed, doubleSigners, change, List.of());
   }
 
   /** Creates a transition that only reshuffles the committees. */
@@ -40,10 +50,16 @@ public record NextEpoch(
   }
 
   static NextEpoch decode(Decoder decoder) {
+    Hash seed = Hash.decode(decoder);
+    List<NamedProcess> named = decoder.readExtension(NamedProcess::decodeList);
+    if (named != null && named.isEmpty()) {
+      throw new DecodeException("namedProcesses is present, but empty");
+    }
     return new NextEpoch(
-        Hash.decode(decoder),
+        seed,
         decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
-        decodeChange(decoder));
+        decodeChange(decoder),
+        named == null ? List.of() : named);
   }
 
   private static @Nullable ConfigurationChange decodeChange(Decoder decoder) {
@@ -76,6 +92,10 @@ public record NextEpoch(
 
   @Override
   public void encode(Encoder encoder) {
-    encodeChange(encoder.write(seed).writeList(doubleSigners, Encoder::writeInt), change);
+    encoder
+        .write(seed)
+        .writeExtension(namedProcesses.isEmpty() ? null : namedProcesses, Encoder::writeList)
+        .writeList(doubleSigners, Encoder::writeInt);
+    encodeChange(encoder, change);
   }
 }

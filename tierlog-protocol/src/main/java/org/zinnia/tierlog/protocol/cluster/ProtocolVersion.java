@@ -82,6 +82,9 @@ public final class ProtocolVersion {
   /** From this version on, a new epoch duration refills the limits of {@link MemberRecord}s. */
   public static final int RECORD_LIMIT_REFILL = 5;
 
+  /** From this version on, a term's first boundary states its plan's {@link NamedProcess}es. */
+  public static final int NAMED_PROCESSES = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.governance;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -13,16 +14,24 @@ import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.MemberRecordBatch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.Promotion;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Term;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
@@ -34,6 +43,7 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
  * @param lostReplicas those that it lets vote
  * @param consent names every other member, and the certificates that the plan gives up
  * @param carried what the term's first boundary applies, or null
+ * @param promotedProcesses those that answered among {@link #listPromotedSites}
  */
 public record RecoveryPlan(
     QuorumCertificate certificate,
@@ -41,7 +51,8 @@ public record RecoveryPlan(
     List<Integer> intactMembers,
     List<LostReplica> lostReplicas,
     LossConsent consent,
-    @Nullable CarriedChanges carried)
+    @Nullable CarriedChanges carried,
+    List<NamedProcess> promotedProcesses)
     implements Statement {
   /**
    * A replica's wait between accepting a plan and starting its term. The margin covers clock rates.
@@ -68,10 +79,32 @@ public record RecoveryPlan(
     }
   }
 
+  /** The fields that protocol version 5 has added. A plan with neither has the earlier encoding. */
+  private record Extension(@Nullable CarriedChanges carried, List<NamedProcess> promotedProcesses)
+      implements Encodable {
+    static final Extension EMPTY = new Extension(null, List.of());
+
+    static Extension decode(Decoder decoder) {
+      Extension extension =
+          new Extension(
+              decoder.readOptional(CarriedChanges::decode), NamedProcess.decodeList(decoder));
+      if (extension.equals(EMPTY)) {
+        throw new DecodeException("the recovery plan's extension is present, but empty");
+      }
+      return extension;
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      encoder.writeOptional(carried).writeList(promotedProcesses);
+    }
+  }
+
   public RecoveryPlan {
     Checks.checkRange("term", term, certificate.getView().getTerm() + 1, Term.MAX_NUMBER);
     intactMembers = List.copyOf(intactMembers);
     lostReplicas = List.copyOf(lostReplicas);
+    promotedProcesses = List.copyOf(promotedProcesses);
   }
 
   /** Creates a plan that carries no change. */
@@ -81,7 +114,7 @@ public record RecoveryPlan(
       List<Integer> intactMembers,
       List<LostReplica> lostReplicas,
       LossConsent consent) {
-    this(certificate, term, intactMembers, lostReplicas, consent, null);
+    this(certificate, term, intactMembers, lostReplicas, consent, null, List.of());
   }
 
   /** Returns this plan with {@code changes} as its carried ones. */
@@ -92,7 +125,62 @@ public record RecoveryPlan(
         intactMembers,
         lostReplicas,
         consent,
-        changes.isEmpty() ? null : new CarriedChanges(changes));
+        changes.isEmpty() ? null : new CarriedChanges(changes),
+        promotedProcesses);
+  }
+
+  public RecoveryPlan withPromotedProcesses(List<NamedProcess> processes) {
+    return new RecoveryPlan(
+        certificate, term, intactMembers, lostReplicas, consent, carried, processes);
+  }
+
+  /**
+   * Returns the sites without a vote in {@code epoch} that may get one by the plan's block or by
+   * its carried changes.
+   *
+   * @param baseBlock as for {@link #countToleratedLiars}
+   */
+  public List<Integer> listPromotedSites(Epoch epoch, @Nullable Proposal baseBlock) {
+    Configuration configuration = epoch.getConfiguration();
+    List<ConfigurationChange> baseChanges =
+        baseBlock != null
+                && resumesFrom(baseBlock)
+                && getHeight() > epoch.getStartCheckpoint().height()
+            ? baseBlock.getBlock().checkpoint().listChanges()
+            : List.of();
+    if (carried == null && configuration.version() < ProtocolVersion.NAMED_PROCESSES) {
+      return List.of();
+    }
+    List<ConfigurationChange> changes =
+        Stream.concat(baseChanges.stream(), listChanges().stream()).toList();
+    Stream<Integer> learners =
+        changes.stream()
+            .flatMap(
+                change ->
+                    change instanceof Promotion promotion
+                        ? Stream.of(promotion.member())
+                        : Stream.empty());
+    Stream<Integer> switchedSites =
+        changes.stream()
+            .filter(MemberRecordBatch.class::isInstance)
+            .flatMap(change -> change.getNoncesByPromotedMember().keySet().stream())
+            .flatMap(member -> Stream.of(member, NodeIds.getStandbyId(member)));
+    return Stream.concat(learners, switchedSites)
+        .filter(site -> !configuration.isVoter(configuration.getNodeId(site)))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Returns all processes that it names by a nonce. {@code configuration} is that of its epoch. */
+  public List<NamedProcess> listNamedProcesses(Configuration configuration) {
+    // The exchange of a member's two ids is its own inverse.
+    return Stream.concat(
+            lostReplicas.stream()
+                .map(
+                    lost -> new NamedProcess(configuration.getNodeId(lost.member()), lost.nonce())),
+            promotedProcesses.stream())
+        .toList();
   }
 
   public List<ConfigurationChange> listChanges() {
@@ -105,14 +193,16 @@ public record RecoveryPlan(
   }
 
   public static RecoveryPlan decode(Decoder decoder) {
-    CarriedChanges carried = decoder.readExtension(CarriedChanges::decode);
+    Extension extension =
+        Objects.requireNonNullElse(decoder.readExtension(Extension::decode), Extension.EMPTY);
     return new RecoveryPlan(
         QuorumCertificate.decode(decoder),
         decoder.readLong(),
         decoder.readList(Limits.MAX_MEMBERS, Decoder::readInt),
         decoder.readList(Limits.MAX_MEMBERS, LostReplica::decode),
         LossConsent.decode(decoder),
-        carried);
+        extension.carried(),
+        extension.promotedProcesses());
   }
 
   /** Returns the height of the block that the log resumes from. */
@@ -199,6 +289,18 @@ public record RecoveryPlan(
         && boundary.getProposal().height() <= consent.maxDiscardedHeight();
   }
 
+  /**
+   * Returns whether a replica that knows {@code epochs}, and whose log is in {@code logEpoch}, has
+   * passed the plan. If only the plan's own block has ended its epoch, its term has yet to begin.
+   */
+  public boolean isOutdated(EpochChain epochs, long logEpoch) {
+    Epoch latest = epochs.getLatestEpoch();
+    return engine().epoch() < latest.getNumber()
+        && (latest.getTerm().number() >= term || latest.getStartCheckpoint().height() > getHeight())
+        && (engine().epoch() < logEpoch
+            || !givesUpBoundary(epochs.getBoundaries(latest.getNumber()).getLast().certificate()));
+  }
+
   /** Returns whether the replica of {@code report} has blocks above the plan's. */
   public boolean omitsBlocksOf(RecoveryReport report) {
     return report.logHeight() > getHeight()
@@ -224,7 +326,8 @@ public record RecoveryPlan(
   }
 
   public boolean containsNonce(Nonce nonce) {
-    return lostReplicas.stream().anyMatch(replica -> replica.nonce().equals(nonce));
+    return lostReplicas.stream().anyMatch(replica -> replica.nonce().equals(nonce))
+        || promotedProcesses.stream().anyMatch(process -> process.nonce().equals(nonce));
   }
 
   @Override
@@ -239,8 +342,9 @@ public record RecoveryPlan(
 
   @Override
   public void encode(Encoder encoder) {
+    Extension extension = new Extension(carried, promotedProcesses);
     encoder
-        .writeExtension(carried, Encoder::write)
+        .writeExtension(extension.equals(Extension.EMPTY) ? null : extension, Encoder::write)
         .write(certificate)
         .writeLong(term)
         .writeList(intactMembers, Encoder::writeInt)

@@ -10,11 +10,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan.LostReplica;
@@ -33,6 +36,9 @@ public final class RecoveryPlanner {
    */
   private final Map<Integer, RecoveryReport> validReports;
 
+  /** All reports, also those of followers in an earlier epoch. */
+  private final Map<Integer, RecoveryReport> reportsByNode;
+
   /** The valid reports of the standbys, observers and learners that are in the epoch. */
   private final Map<Integer, RecoveryReport> reportsByFollower;
 
@@ -40,6 +46,7 @@ public final class RecoveryPlanner {
   public RecoveryPlanner(Epoch epoch, Map<Integer, RecoveryReport> reportsByNode) {
     this.epoch = epoch;
     this.validators = epoch.getValidators();
+    this.reportsByNode = Map.copyOf(reportsByNode);
     this.reportsByMember = new TreeMap<>(reportsByNode);
     this.reportsByMember.keySet().retainAll(validators.getMembers());
     this.validReports = new TreeMap<>(this.reportsByMember);
@@ -74,6 +81,38 @@ public final class RecoveryPlanner {
         .flatMap(report -> Stream.ofNullable(report.heldBlock()))
         .filter(plan::resumesFrom)
         .findFirst();
+  }
+
+  /**
+   * Returns {@code plan} with the process of each site that it promotes.
+   *
+   * @param unlistedReports returns the report of a site that only a later epoch lists, or null
+   */
+  public RecoveryPlan namePromotedProcesses(
+      RecoveryPlan plan, IntFunction<@Nullable RecoveryReport> unlistedReports) {
+    List<NamedProcess> processes = new ArrayList<>();
+    for (int site : plan.listPromotedSites(epoch, findBaseBlock(plan).orElse(null))) {
+      RecoveryReport report = reportsByNode.get(epoch.getConfiguration().getNodeId(site));
+      report = report != null ? report : unlistedReports.apply(site);
+      if (report != null) {
+        processes.add(new NamedProcess(site, report.nonce()));
+      }
+    }
+    return plan.withPromotedProcesses(processes);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@code plan} would supersede a trusted disk. Members
+   * check that before they sign.
+   */
+  public void checkLostReplicas(RecoveryPlan plan) {
+    for (LostReplica lost : plan.lostReplicas()) {
+      RecoveryReport report = validReports.get(lost.member());
+      Checks.checkArgument(
+          report == null || !report.isDiskTrusted() || report.nonce().equals(lost.nonce()),
+          "member %d has a trusted disk, but the recovery plan names another process of it as lost: propose a new plan",
+          lost.member());
+    }
   }
 
   /**
@@ -167,9 +206,18 @@ public final class RecoveryPlanner {
             .filter(replica -> replica.isReplacedBy(reportsByMember.get(replica.member())))
             .map(LostReplica::member)
             .toList();
+    // Once the term has begun, a returned member can vote only with this plan.
+    long returnedCount =
+        plan.consent().ignoredMembers().stream()
+            .map(validReports::get)
+            .filter(report -> report != null && report.isDiskTrusted())
+            .count();
     Checks.checkArgument(
         restartedMembers.isEmpty()
-            || plan.intactMembers().size() + plan.lostReplicas().size() - restartedMembers.size()
+            || plan.intactMembers().size()
+                    + plan.lostReplicas().size()
+                    - restartedMembers.size()
+                    + returnedCount
                 >= validators.getQuorum(),
         "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
         restartedMembers);
@@ -252,6 +300,7 @@ public final class RecoveryPlanner {
           if (getEpochNumber(report) > epoch.getNumber()
               || (validReports.containsKey(member)
                   && isOfEpoch(report.highest())
+                  && report.highest().getView().getTerm() != plan.term()
                   && report.highest().isAbove(plan.certificate()))) {
             membersByHeight.put(report.highest().getProposal().height(), member);
           }

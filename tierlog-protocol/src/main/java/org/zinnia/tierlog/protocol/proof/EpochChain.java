@@ -287,8 +287,7 @@ public final class EpochChain {
 
   /**
    * Removes the boundaries from {@code epoch} on, and has {@link #addBoundary} refuse that epoch's,
-   * if {@code filter} accepts them all. It is the only way in which a replica's chain shrinks. The
-   * log must not have reached them.
+   * if {@code filter} accepts them all. The log must not have reached them.
    */
   public synchronized void discardBoundaries(long epoch, Predicate<QuorumCertificate> filter) {
     List<OrderCertificate> known = state.boundaries();
@@ -297,6 +296,16 @@ public final class EpochChain {
           boundary -> boundary.statement().engine().epoch() == epoch && filter.test(boundary);
       setState(copyUntil(epoch).state);
     }
+  }
+
+  /**
+   * Replaces the boundaries from the epoch of the first verified one in {@code branch} on, in one
+   * step. The log must not have reached them.
+   */
+  public synchronized void replaceBoundaries(List<OrderCertificate> branch) {
+    EpochChain replacement = copyUntil(branch.getFirst().checkpoint().epoch());
+    replacement.addVerifiedBoundaries(branch);
+    setState(replacement.state);
   }
 
   /**

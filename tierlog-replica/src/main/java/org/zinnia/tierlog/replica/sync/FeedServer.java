@@ -10,7 +10,6 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
-import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -155,8 +154,6 @@ public final class FeedServer {
    * block.
    */
   private boolean isNewVoter(int peer) {
-    ConfigurationChange change =
-        identity.epochs().getLatestEpoch().getStartCheckpoint().getConfigurationChange();
-    return change != null && change.getNoncesByPromotedMember().containsKey(peer);
+    return identity.epochs().getLatestEpoch().getStartCheckpoint().promotesMember(peer);
   }
 }

@@ -56,9 +56,7 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
     long latestNumber = known.getLatestEpoch().getNumber();
     // The plan's first commit may have ended its epoch. The report then shows the caller the
     // result.
-    if (number < latestNumber
-        && (number < replica.getStatus().epoch()
-            || !plan.givesUpBoundary(known.getBoundaries(latestNumber).getLast().certificate()))) {
+    if (plan.isOutdated(known, replica.getStatus().epoch())) {
       return;
     }
     var _ = scope.readStore(() -> tryAddBoundaries(known, boundaries, number));

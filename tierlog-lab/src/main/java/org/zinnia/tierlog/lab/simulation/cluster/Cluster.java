@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -183,7 +184,8 @@ public final class Cluster {
     return bls;
   }
 
-  EpochChain getEpochs() {
+  /** Returns every boundary that has committed, as the files beside the marks retain them. */
+  public EpochChain getEpochs() {
     return epochs;
   }
 
@@ -207,7 +209,12 @@ public final class Cluster {
     Checkpoint checkpoint = block.getCheckpoint();
     committedHeight = Math.max(committedHeight, checkpoint.height());
     if (checkpoint.isBoundary()) {
-      epochs.addVerifiedBoundaries(List.of(Objects.requireNonNull(block.getOrderCertificate())));
+      OrderCertificate boundary = Objects.requireNonNull(block.getOrderCertificate());
+      if (Objects.requireNonNull(checkpoint.nextEpoch()).getTerm().number() > epochs.getLatestTerm()
+          && epochs.hasCurrentSigners(boundary)) {
+        epochs.discardBoundaries(checkpoint.epoch(), _ -> true);
+      }
+      epochs.addVerifiedBoundaries(List.of(boundary));
     }
   }
 

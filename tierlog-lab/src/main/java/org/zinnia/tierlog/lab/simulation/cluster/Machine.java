@@ -13,12 +13,14 @@ import org.zinnia.tierlog.core.port.FencedProcessException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.replica.Replica;
@@ -171,12 +173,16 @@ public final class Machine {
     }
   }
 
+  public Nonce getProcessNonce() {
+    return Objects.requireNonNull(process, "the replica is not running").getProcessNonce();
+  }
+
   /** Returns the report of the replica, which must be running. */
   public RecoveryReport createRecoveryReport() {
     return Objects.requireNonNull(process, "the replica is not running").createRecoveryReport();
   }
 
-  /** Gives the running replica the cluster's boundaries, as {@code recovery submit} does. */
+  /** Gives the running replica all of the cluster's boundaries, as a peer or an offer may. */
   public void addBoundaries() {
     List<OrderCertificate> boundaries =
         cluster.getEpochs().getBoundaries(cluster.getLatestEpoch().getNumber());
@@ -184,7 +190,23 @@ public final class Machine {
         .callReplica(replica -> replica.getEpochs().addVerifiedBoundaries(boundaries));
   }
 
-  /** Passes a valid plan to the replica if it runs, as its client API would. */
+  /**
+   * Does what {@code Recover} does with a plan and the boundaries that lead to its epoch, if the
+   * replica runs.
+   */
+  public void callRecover(RecoveryCertificate certificate) {
+    RecoveryPlan plan = certificate.statement();
+    if (process != null && !plan.isOutdated(process.getEpochs(), process.getStatus().epoch())) {
+      long epoch = plan.engine().epoch();
+      if (epoch > process.getEpochs().getLatestEpoch().getNumber()) {
+        List<OrderCertificate> boundaries = cluster.getEpochs().getBoundaries(epoch);
+        process.callReplica(replica -> replica.getEpochs().addVerifiedBoundaries(boundaries));
+      }
+      submitRecoveryPlan(certificate);
+    }
+  }
+
+  /** Passes a valid plan to the replica if it runs, whatever its epoch. */
   public void submitRecoveryPlan(RecoveryCertificate certificate) {
     if (process != null) {
       observer.onRecoveryPlan(this, certificate.statement());

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.LogExecutor;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
@@ -98,7 +99,7 @@ final class ReplicaProcess implements ReplicaListener {
             firstEpoch.getGenesis(), observedStore, store, cluster::createLedger, this::onExecuted);
     this.epochs = new EpochChain(firstEpoch);
     if (machine.getSiteId() >= cluster.getSpec().memberCount()) {
-      copyBoundaries(cluster.getEpochs());
+      epochs.addVerifiedBoundaries(cluster.getEpochs().getBoundaries(findStartEpoch()));
     }
     this.replica =
         new Replica(
@@ -117,6 +118,24 @@ final class ReplicaProcess implements ReplicaListener {
             random,
             clockOriginMs + scheduler.getNowMs(),
             machine.getWallClockMs());
+  }
+
+  /**
+   * Returns the epoch that a site outside the genesis learns of at its start: the latest that a
+   * running replica has committed, or the first that lists it if a plan may discard that.
+   */
+  private long findStartEpoch() {
+    long epoch =
+        cluster.getMachines().stream()
+            .filter(other -> other.getProcess() != null)
+            .mapToLong(other -> other.getLog().getBoundaries().size())
+            .max()
+            .orElse(0);
+    epoch = Math.min(epoch, cluster.getLatestEpoch().getNumber());
+    while (cluster.getEpoch(epoch).getConfiguration().findSite(machine.getSiteId()) == null) {
+      epoch++;
+    }
+    return epoch;
   }
 
   void startThreads() {
@@ -174,6 +193,10 @@ final class ReplicaProcess implements ReplicaListener {
     allowanceQueries.addQuery(member, allowance);
     queuePoll();
     return allowance;
+  }
+
+  Nonce getProcessNonce() {
+    return replica.getProcessNonce();
   }
 
   RecoveryReport createRecoveryReport() {

@@ -5,6 +5,7 @@ import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -28,12 +29,17 @@ public final class ConfigurationIsEnforced implements Invariant {
     Checkpoint checkpoint = contents.block().getCheckpoint();
     Epoch epoch = cluster.getEpoch(checkpoint.epoch());
     long number = epoch.getConfiguration().number();
-    GovernanceRecord record = checkpoint.getGovernanceRecord();
-    if (record != null
-        && (!signedRecords.contains(record)
-            || record.proposal().configurationNumber() != number + 1)) {
-      throw createViolation(
-          "%s commits a record that no quorum has signed for configuration %d", machine, number);
+    long previousNumber = number;
+    for (ConfigurationChange change : checkpoint.listChanges()) {
+      if (change instanceof GovernanceRecord record) {
+        if (!signedRecords.contains(record)
+            || record.proposal().configurationNumber() != previousNumber + 1) {
+          throw createViolation(
+              "%s commits a record that no quorum has signed for configuration %d",
+              machine, previousNumber);
+        }
+        previousNumber++;
+      }
     }
     contents.forEachRun(
         (run, bundle) -> {

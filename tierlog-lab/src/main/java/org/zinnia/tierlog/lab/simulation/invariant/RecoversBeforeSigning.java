@@ -25,7 +25,9 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.SiteSwitch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -88,7 +90,7 @@ public final class RecoversBeforeSigning implements Invariant {
   @Override
   public void onRecoveryPlan(Machine machine, RecoveryPlan plan) {
     Incarnation incarnation = getIncarnation(machine);
-    if (plan.containsNonce(machine.createRecoveryReport().nonce())) {
+    if (plan.containsNonce(machine.getProcessNonce())) {
       incarnation.plans().add(plan);
     }
   }
@@ -153,9 +155,17 @@ public final class RecoversBeforeSigning implements Invariant {
 
   @Override
   public void onCommitted(Machine machine, BlockContents contents) {
-    if (hasNonce(machine, contents.block().proposal())) {
+    if (hasNonce(machine, contents.block().proposal())
+        || isNamedBy(machine, contents.block().getCheckpoint())) {
       recordRecovery(machine, contents.block().proposal().getEngine());
     }
+  }
+
+  private static boolean isNamedBy(Machine machine, Checkpoint checkpoint) {
+    return !checkpoint.listNamedProcesses().isEmpty()
+        && checkpoint
+            .listNamedProcesses()
+            .contains(new NamedProcess(machine.getSiteId(), machine.getProcessNonce()));
   }
 
   private boolean hasNonce(Machine machine, Proposal proposal) {
@@ -172,6 +182,12 @@ public final class RecoversBeforeSigning implements Invariant {
 
   @Override
   public void onSignatureSent(Machine machine, Statement statement) {
+    long epoch = statement.engine().epoch();
+    if (!hasRecovered(machine, statement.engine())
+        && isNamedBy(machine, cluster.getEpoch(epoch).getStartCheckpoint())) {
+      // A snapshot has skipped the commit of that boundary.
+      recordRecovery(machine, new EngineId(epoch - 1, EngineId.TOP_LAYER));
+    }
     if (!hasRecovered(machine, statement.engine())
         && !isCoveredByPlan(machine, statement)
         && !mayResumeLane(machine, statement)) {
