@@ -36,6 +36,8 @@ public final class Archiver {
 
   private @Nullable Transfer transfer;
   private boolean hasSetForeignCopiesAside;
+  private boolean hasCreatedBranchMarker;
+  private final Set<String> verifiedBranchMarkers = new HashSet<>();
 
   /** The files of the current horizon whose copies this process has verified. */
   private final Set<String> verifiedHorizonFiles = new HashSet<>();
@@ -187,6 +189,9 @@ public final class Archiver {
     }
     FilePart part = pending.isEmpty() ? disk.getParts().startMove() : null;
     if (part != null) {
+      if (startBranchMarkerTransfer()) {
+        return true;
+      }
       transfer =
           new Transfer(
               local,
@@ -245,6 +250,18 @@ public final class Archiver {
       if (!verifiedHorizonFiles.contains(name) && local.hasFile(name)) {
         transfer =
             new Transfer(local, disk.prepareArchive(), name, () -> verifiedHorizonFiles.add(name));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if the archive has all {@link BranchMarkers} of the data directory. */
+  private boolean startBranchMarkerTransfer() {
+    for (String name : BranchMarkers.listNames(local)) {
+      if (!verifiedBranchMarkers.contains(name)) {
+        transfer =
+            new Transfer(local, disk.prepareArchive(), name, () -> verifiedBranchMarkers.add(name));
         return true;
       }
     }
@@ -358,9 +375,16 @@ public final class Archiver {
               + " differs from the "
               + (Positions.isSegmentName(current.name) ? "segment" : "local file"));
     }
-    if (FilePart.parseName(current.name) != null) {
-      // A repair has changed the part, and reads use the local one.
-      current.archive.deleteFile(current.name);
+    FilePart part = FilePart.parseName(current.name);
+    if (part != null) {
+      if (hasCreatedBranchMarker || disk.getParts().hasArchivedCopy(part)) {
+        // Reads use the local one, which a repair may have changed.
+        current.archive.deleteFile(current.name);
+      } else {
+        // Another copy of the data directory has archived it.
+        new BranchMarkers(local).createMarker();
+        hasCreatedBranchMarker = true;
+      }
       return;
     }
     if (Positions.isSegmentName(current.name)) {

@@ -380,7 +380,10 @@ public final class LogCursor implements BlockSource, CommitReader {
 
   private void recordDamage(long start) {
     checkNotPruned(horizon -> start < horizon.base().firstPosition());
-    if (!isKnownDamage.test(start)) {
+    // A horizon from a peer releases no segment, although the first ones may be gone already. If a
+    // block above it needs them, its own read fails.
+    boolean isBeforeFirstSegment = horizonHeight > 0 && start < bounds.segmentStarts().getFirst();
+    if (!isBeforeFirstSegment && !isKnownDamage.test(start)) {
       newDamage.add(
           new DamagedRange(Positions.getFileName(start), Positions.getOffset(start), logSize));
     }

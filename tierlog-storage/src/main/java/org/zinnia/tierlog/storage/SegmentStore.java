@@ -62,10 +62,12 @@ import org.zinnia.tierlog.storage.LogRecord.SpanStartEntry;
 public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoCloseable {
 
   /**
-   * Four times the intervals of index checkpoints and of snapshots, so a restart needs older
-   * records only if execution is stuck, which must not fill the disk.
+   * For how many intervals of index checkpoints a segment waits for a snapshot. A longer wait means
+   * that execution is stuck, which must not fill the disk.
    */
-  private static final long MAX_RESTART_BYTES = 1L << 30;
+  private static final int MAX_RELEASE_DELAY_INTERVALS = 4;
+
+  private static final long NOT_WAITING = -1;
 
   private final FailStopDisk disk;
 
@@ -114,6 +116,9 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   private volatile RestartBounds restartBounds = new RestartBounds(0, 0);
   private volatile boolean isSnapshotRequested;
+
+  /** The {@link #getAppendedBytes} since which no segment has been free of a restart's records. */
+  private volatile long releaseWaitStartBytes = NOT_WAITING;
 
   private SegmentStore(
       FailStopDisk disk, Disk.Lock directoryLock, SegmentHeader owner, StoreOptions options) {
@@ -779,20 +784,25 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
    * archive is down. If not, it has execution store a snapshot.
    */
   public boolean tryReleaseSegment(long start) {
-    long nextStart = Positions.getNextSegmentStart(start);
-    long laterCount =
-        Positions.getSegmentNumber(getAppendedPosition())
-            - (long) Positions.getSegmentNumber(nextStart);
-    if (laterCount * options.segmentBytes() >= MAX_RESTART_BYTES) {
+    if (!isNeededByRestart(start)) {
+      releaseWaitStartBytes = NOT_WAITING;
       return true;
     }
+    if (releaseWaitStartBytes == NOT_WAITING) {
+      releaseWaitStartBytes = getAppendedBytes();
+    }
+    return (getAppendedBytes() - releaseWaitStartBytes) / MAX_RELEASE_DELAY_INTERVALS
+        >= options.checkpointIntervalBytes();
+  }
+
+  private boolean isNeededByRestart(long start) {
     RestartBounds bounds = restartBounds;
-    if (bounds.firstPosition() < nextStart) {
+    if (bounds.firstPosition() < Positions.getNextSegmentStart(start)) {
       isSnapshotRequested = true;
-      return false;
+      return true;
     }
     IndexCheckpoint checkpoint = IndexCheckpoint.read(disk);
-    return checkpoint != null && checkpoint.position() >= bounds.checkpointPosition();
+    return checkpoint == null || checkpoint.position() < bounds.checkpointPosition();
   }
 
   /** Returns a lower bound of the positions of the records of all blocks above {@code height}. */

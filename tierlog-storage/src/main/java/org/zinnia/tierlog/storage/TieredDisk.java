@@ -15,6 +15,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ArchiveUnavailableException;
+import org.zinnia.tierlog.core.port.DamagedStoreException;
 import org.zinnia.tierlog.core.port.FastReads;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.protocol.Checks;
@@ -58,6 +59,7 @@ public final class TieredDisk extends ForwardingDisk {
   private volatile @Nullable StoredHorizon horizon;
   private final Deque<Predicate<String>> releasedFiles = new ConcurrentLinkedDeque<>();
   private volatile ReadRunner archiveReads = Supplier::get;
+  private boolean hasCheckedBranchMarkers;
 
   /** The start of the newest segment. Those below it are sealed. */
   private volatile long lastLocalPosition;
@@ -338,6 +340,8 @@ public final class TieredDisk extends ForwardingDisk {
       String id = HexFormat.of().toHexDigits(local.drawSecret());
       current = Objects.requireNonNull(archiveOpener).apply(id);
       current.create();
+      // They describe an archive that is lost.
+      deletePartMarkers();
       long start = Positions.listSegmentStarts(local).getFirst();
       firstArchivedPosition = start;
       link = LINK_PREFIX + id + (start == 0 ? "" : "-" + Positions.formatSegmentNumber(start));
@@ -345,9 +349,18 @@ public final class TieredDisk extends ForwardingDisk {
     }
     writeLink();
     local.syncDirectory();
-    Checks.checkState(isArchivePresent(), "%s has lost its segments, or is not mounted", current);
+    // Any upload would make a wrong S3 prefix look present, and the archived files lost.
+    Checks.checkState(
+        !needsArchive() || current.isPresent(),
+        "%s has lost its segments, or is not mounted",
+        current);
 
     return current;
+  }
+
+  /** Excludes {@link #refreshTiers}, which would read them again. */
+  private synchronized void deletePartMarkers() {
+    parts.deleteMarkers(_ -> true);
   }
 
   /** Deletes the first local segment, of which the archive has a verified copy. */
@@ -371,12 +384,32 @@ public final class TieredDisk extends ForwardingDisk {
    * it.
    *
    * @throws HistoryUnavailableException at the first failure
+   * @throws DamagedStoreException if another copy of the directory has replaced archived parts
    */
   public void retryFailedReads() {
     failedReads.retryReads((name, offset, length) -> tiers.read(name, offset, length));
     // The check of the segments covers an archive that has any.
     if (needsArchive() && firstLocalPosition <= getFirstArchivedPosition()) {
       checkArchivePresent(Long.MAX_VALUE);
+    }
+    if (!hasCheckedBranchMarkers) {
+      checkBranchMarkers();
+      hasCheckedBranchMarkers = true;
+    }
+  }
+
+  private void checkBranchMarkers() {
+    Archive current = archive;
+    if (current == null || !parts.hasArchivedParts()) {
+      return;
+    }
+    // An unmounted volume has no markers either.
+    checkArchivePresent(Long.MAX_VALUE);
+    if (new BranchMarkers(local)
+        .requestRebuildIfUnknown(
+            readArchive("its listing", () -> BranchMarkers.listNames(current)))) {
+      throw new DamagedStoreException(
+          "another copy of " + local + " has replaced parts of the indexes in " + current);
     }
   }
 

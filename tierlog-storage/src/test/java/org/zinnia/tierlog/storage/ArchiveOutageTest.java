@@ -131,4 +131,31 @@ class ArchiveOutageTest {
     }
     new StoreChecker(model).checkLog(openStore(local));
   }
+
+  /** Bug 1252: one later segment of the default size counted as proof that execution is stuck. */
+  @Test
+  void requestsASnapshotBeforeItReleasesASegmentOfTheDefaultSize() {
+    try (SegmentStore store = openStore(local)) {
+      model.appendSyncedRecords(store, 70);
+    }
+    SegmentStore store = openStore(local, StoreOptions.DEFAULT);
+
+    assertThat(store.tryReleaseSegment(0)).isFalse();
+    assertThat(store.isSnapshotRequested()).isTrue();
+  }
+
+  @Test
+  void releasesSegmentsWhileExecutionIsStuck() {
+    SegmentStore store = openStore(local);
+    model.appendSyncedRecords(store, 70);
+    assertThat(store.tryReleaseSegment(0)).isFalse();
+    long endBytes = store.getAppendedBytes() + 4 * StoreOptions.TINY.checkpointIntervalBytes();
+
+    while (store.getAppendedBytes() < endBytes) {
+      model.appendSyncedRecords(store, 1);
+    }
+
+    assertThat(store.tryReleaseSegment(0)).isTrue();
+    assertThat(store.tryReleaseSegment(Positions.getNextSegmentStart(0))).isTrue();
+  }
 }

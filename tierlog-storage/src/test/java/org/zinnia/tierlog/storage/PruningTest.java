@@ -310,4 +310,32 @@ class PruningTest {
     assertThat(Positions.listSegmentStarts(pruned.archive)).isNotEmpty();
     assertThat(StoredHorizon.read(pruned.archive)).isNull();
   }
+
+  /** Bug 1251: a peer's horizon releases no segment, but an abandoned one has deleted some. */
+  @Test
+  void anArchiveWithoutTheSegmentsBelowAnAdoptedHorizonIsNotDamaged() {
+    PrunedStore pruned = new PrunedStore(new SplittableRandom(1));
+    pruned.commitBlocks(130);
+    Horizon horizon = pruned.addBase();
+    pruned.commitBlocks(60);
+    pruned.pruneTo(horizon);
+    pruned.runArchiver();
+    StoredHorizon own = StoredHorizon.read(pruned.archive);
+    new StoredHorizon(
+            own.base().withBounds(0, 0),
+            own.expiry(),
+            own.boundaries(),
+            own.origin(),
+            own.firstStreamEntry(),
+            own.droppedHeights())
+        .writeDurably(pruned.archive);
+    LogCursor cursor = new LogCursor(pruned.archive, ModelReplica.CLUSTER_ID);
+
+    assertThat(cursor.readNextCommit().getHeight()).isEqualTo(horizon.getHeight() + 1);
+    assertThat(cursor.getNewDamage()).isEmpty();
+
+    pruned.archive.deleteFile(Positions.getFileName(own.base().firstPosition()));
+    LogCursor incomplete = new LogCursor(pruned.archive, ModelReplica.CLUSTER_ID);
+    assertThatThrownBy(incomplete::readNextCommit).hasMessageContaining("is damaged");
+  }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.storage.Archiver;
 import org.zinnia.tierlog.storage.TieredDisk;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -60,9 +61,33 @@ class S3PresenceTest {
         .isInstanceOf(HistoryUnavailableException.class);
   }
 
+  /** Bug 1253: after one upload to a wrong prefix, the archived parts counted as lost. */
+  @Test
+  void uploadsNothingToAnEmptyPrefixWhilePartsAreArchived() {
+    local.createEmptyFile("00000000.log");
+    local.createEmptyFile("00000001.log");
+    Archiver archiver = new Archiver(openDisk(List.of()), 2, 1 << 16);
+
+    assertThatThrownBy(archiver::runStep).hasMessageContaining("is not mounted");
+  }
+
+  @Test
+  void aNewArchiveIsNotExpectedToHaveThePartsOfALostOne() {
+    local.createEmptyFile("00000000.log");
+    local.createEmptyFile("events.archived-below-10");
+    TieredDisk disk = openUnlinkedDisk(List.of());
+
+    assertThat(new Archiver(disk, 2, 1 << 16).runStep()).isFalse();
+    assertThat(disk.getSize("events-9")).isZero();
+  }
+
   private TieredDisk openDisk(List<String> keys) {
     local.createEmptyFile("archive-0123456789abcdef");
     local.createEmptyFile("events.archived-below-10");
+    return openUnlinkedDisk(keys);
+  }
+
+  private TieredDisk openUnlinkedDisk(List<String> keys) {
     S3Client client = new FakeClient(keys);
     S3Prefix objects = new S3Prefix(client, () -> client, "bucket", "");
     return new TieredDisk(local, _ -> new S3Archive(objects, Duration.ofSeconds(1)));
