@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -44,6 +45,9 @@ final class ArchiveCommand {
   static final class Import implements Callable<Integer> {
     private static final int ARCHIVER_STEP_BYTES = 1 << 20;
 
+    /** A horizon moves this often in two retention periods, so the log outgrows such an import. */
+    private static final int MAX_ATTEMPTS = 16;
+
     /**
      * The state of the data directory after the import.
      *
@@ -79,12 +83,7 @@ final class ArchiveCommand {
       Disk source = archived.segments();
       // Refuses a wrong source before the data directory is created.
       PrunedStart start = new LogCursor(source, clusterId).findPrunedStart();
-      long horizonHeight = start == null ? 0 : start.horizon().getHeight();
-      Checks.checkArgument(
-          horizonHeight <= endHeight,
-          "--end-height is %d, but the archive is pruned up to block %d",
-          endHeight,
-          horizonHeight);
+      checkEndHeight(start);
       EpochChain epochs = fetchEpochs(genesis);
       try (SegmentStore store =
           SegmentStore.open(disk, clusterId, config.member(), config.createStoreOptions())) {
@@ -110,15 +109,7 @@ final class ArchiveCommand {
                   output.printPeriodicProgress(() -> "imported " + blockCount + " blocks");
                 });
         List<ArchiveImport.Failure> failures =
-            Optional.ofNullable(start)
-                .flatMap(
-                    pruned ->
-                        importer.importHorizon(
-                            pruned,
-                            new SettlementLedger(
-                                genesis, ApplicationDirectory.resolveBeside(config.genesisFile()))))
-                .map(List::of)
-                .orElseGet(() -> importBlocks(importer, store, source, clusterId));
+            importLog(importer, store, source, start, genesis, config);
         Result result =
             new Result(
                 importer.getImportedBlockCount(),
@@ -127,6 +118,51 @@ final class ArchiveCommand {
                 failures);
         output.printResult(result, () -> formatResult(result));
         return failures.isEmpty() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
+      }
+    }
+
+    private void checkEndHeight(@Nullable PrunedStart start) {
+      Checks.checkArgument(
+          getHorizonHeight(start) <= endHeight,
+          "--end-height is %d, but the archive is pruned up to block %d",
+          endHeight,
+          getHorizonHeight(start));
+    }
+
+    private static long getHorizonHeight(@Nullable PrunedStart start) {
+      return start == null ? 0 : start.horizon().getHeight();
+    }
+
+    /** The source may be in use. If its pruning overtakes the import, that continues above it. */
+    private List<ArchiveImport.Failure> importLog(
+        ArchiveImport importer,
+        SegmentStore store,
+        Disk source,
+        @Nullable PrunedStart firstStart,
+        Genesis genesis,
+        ReplicaConfig config) {
+      PrunedStart start = firstStart;
+      for (int attempt = 1; ; attempt++) {
+        List<ArchiveImport.Failure> failures =
+            Optional.ofNullable(start)
+                .flatMap(
+                    pruned ->
+                        importer.importHorizon(
+                            pruned,
+                            new SettlementLedger(
+                                genesis, ApplicationDirectory.resolveBeside(config.genesisFile()))))
+                .map(List::of)
+                .orElseGet(() -> importBlocks(importer, store, source, genesis.computeClusterId()));
+        if (failures.isEmpty() || attempt == MAX_ATTEMPTS) {
+          return failures;
+        }
+        PrunedStart latest = SegmentStore.findPrunedStart(source);
+        if (getHorizonHeight(latest) <= getHorizonHeight(start)) {
+          return failures;
+        }
+        checkEndHeight(latest);
+        output.printProgress("the archive is now pruned up to block " + getHorizonHeight(latest));
+        start = latest;
       }
     }
 

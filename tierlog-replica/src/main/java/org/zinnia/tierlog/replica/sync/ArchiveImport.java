@@ -143,7 +143,10 @@ public final class ArchiveImport {
               new Failure(
                   height,
                   "the data directory cannot take the archive's horizon until its replica has merged its spans"));
-    } catch (InvalidProofException | DecodeException | IllegalArgumentException e) {
+    } catch (InvalidProofException
+        | DecodeException
+        | IllegalArgumentException
+        | HistoryUnavailableException e) {
       return Optional.of(
           new Failure(height, "the archive's horizon is invalid: " + e.getMessage()));
     }
