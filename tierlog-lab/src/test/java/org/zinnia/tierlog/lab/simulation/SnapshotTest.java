@@ -14,7 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -312,9 +311,6 @@ class SnapshotTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1168: each new source restarts the download",
-      withExceptions = AssertionError.class)
   void completesADownloadWhoseSourcesEachFailAfterTwoRanges() {
     AtomicInteger rangeCount = new AtomicInteger();
     AtomicInteger sourceCount = new AtomicInteger();

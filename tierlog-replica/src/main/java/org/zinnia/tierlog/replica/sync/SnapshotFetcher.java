@@ -2,6 +2,7 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -35,7 +36,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <p>It follows the boundaries from the replica's epoch, verifies a manifest under the last of
  * them, and downloads the state from the same source. Each range must arrive whole and in time, and
- * the size is bounded, so a faulty source can waste at most two timeouts for each range.
+ * the size is bounded, so a faulty source can waste at most two timeouts for each range. Once a
+ * failed source has cost a download, later ones can continue with other {@link StateHolders}.
  */
 public final class SnapshotFetcher {
   /**
@@ -57,6 +59,7 @@ public final class SnapshotFetcher {
   private final StateTransfer states;
   private final SyncOptions options;
   private final SourceRotation sources;
+  private final StateHolders holders;
   private final Deadline laterEpochExpiry;
   private final Deadline replayEnd;
   private final Deadline stallDeadline;
@@ -69,6 +72,15 @@ public final class SnapshotFetcher {
 
   private Epoch verifiedEpoch;
   private @Nullable Download download;
+
+  /** The peer that {@link #download} is asking. */
+  private int downloadSource;
+
+  /** Whether an earlier source has sent some of {@link #download}, so that a lie names nobody. */
+  private boolean hasSeveralSources;
+
+  /** Whether a failed source has cost a part of a state since a snapshot was last installed. */
+  private boolean hasLostDownload;
 
   /** The late answers since a snapshot was last installed, unavailable or unnecessary. */
   private int overdueCount;
@@ -99,6 +111,7 @@ public final class SnapshotFetcher {
     this.options = options;
     this.sources =
         new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
+    this.holders = new StateHolders(clock, outbox);
     this.laterEpochExpiry = new Deadline(clock);
     this.replayEnd = new Deadline(clock);
     this.stallDeadline = new Deadline(clock);
@@ -111,6 +124,10 @@ public final class SnapshotFetcher {
    */
   public boolean needsWholeLink() {
     return overdueCount >= MAX_OVERDUE_ANSWERS;
+  }
+
+  boolean isDownloading() {
+    return download != null;
   }
 
   /** Forgets the verified boundaries and the download, which may be of a discarded log. */
@@ -143,11 +160,11 @@ public final class SnapshotFetcher {
    *     unknown
    */
   public void poll(Epoch epoch, long commitLag, long tipTimeMs) {
-    // No other source has this state, so one lost answer must not cost what has arrived.
+    // No other source may have this state, so one lost answer must not cost what has arrived.
     if (download != null && download.chunks().getByteCount() > 0 && sources.repeatIfOverdue()) {
       overdueCount++;
     } else if (sources.replaceIfOverdue()) {
-      download = null;
+      continueWithNextHolder();
       overdueCount++;
     }
     if (commitLag < options.snapshotLagBlocks()) {
@@ -176,10 +193,32 @@ public final class SnapshotFetcher {
       }
 
       boolean acceptsAnyState = isStalled || mayBePruned(tipTimeMs);
-      sources.sendRequest(
+      SnapshotRequest request =
           new SnapshotRequest(
               verifiedEpoch.getNumber(),
-              store.getCommittedHeight() + (acceptsAnyState ? 1 : options.snapshotLagBlocks())));
+              store.getCommittedHeight() + (acceptsAnyState ? 1 : options.snapshotLagBlocks()));
+      sources.sendRequest(request);
+      holders.requestOffers(
+          request,
+          sources.selectSource(),
+          hasLostDownload ? sources.drawOtherPeers(StateHolders.MAX_SPARE_COUNT) : List.of());
+    }
+  }
+
+  /** Follows the end of a source's turn. It drops the download unless another peer can go on. */
+  private void continueWithNextHolder() {
+    if (download == null) {
+      return;
+    }
+    boolean hasBytes = download.chunks().getByteCount() > 0;
+    Optional<Integer> next = holders.selectSuccessor(downloadSource, download.manifest());
+    if (next.isPresent()) {
+      downloadSource = next.get();
+      hasSeveralSources |= hasBytes;
+      sources.setSource(downloadSource);
+    } else {
+      hasLostDownload |= hasBytes;
+      download = null;
     }
   }
 
@@ -227,6 +266,7 @@ public final class SnapshotFetcher {
   }
 
   public void onOffer(int sender, SnapshotOffer offer) {
+    holders.recordOffer(sender, offer.manifest());
     if (!(sources.getRequestTo(sender) instanceof SnapshotRequest request)) {
       return;
     }
@@ -252,6 +292,8 @@ public final class SnapshotFetcher {
       overdueCount = 0;
       sources.skipSource();
     } else {
+      downloadSource = sender;
+      hasSeveralSources = false;
       startDownload(manifest, request.minHeight());
     }
   }
@@ -262,9 +304,13 @@ public final class SnapshotFetcher {
     if (current == null || !range.request().equals(sources.getRequestTo(sender))) {
       return null;
     }
+    if (range.bytes().getLength() != range.request().length()) {
+      sources.skipSource();
+      continueWithNextHolder();
+      return null;
+    }
     download = null;
-    if (range.bytes().getLength() != range.request().length()
-        || current.cancelHeight() <= store.getCommittedHeight()) {
+    if (current.cancelHeight() <= store.getCommittedHeight()) {
       sources.skipSource();
       return null;
     }
@@ -272,16 +318,24 @@ public final class SnapshotFetcher {
       current.chunks().addBytes(range.bytes());
       if (current.chunks().getByteCount() < current.manifest().byteCount()) {
         download = current;
+        holders.onRangeReceived(sender, current.manifest());
         sources.acceptPart();
         return null;
       }
       CertifiedSnapshot snapshot = verifySnapshot(current.manifest(), current.chunks().getChunks());
       sources.acceptAnswer();
       overdueCount = 0;
+      hasLostDownload = false;
       laterEpochExpiry.expire();
       replayEnd.restart(getReplayTimeoutMs());
       return snapshot;
     } catch (DecodeException | IllegalArgumentException e) {
+      if (hasSeveralSources) {
+        // The next download has one source, which is reported if it lies.
+        hasLostDownload = false;
+        sources.skipSource();
+        return null;
+      }
       sources.rejectSource(
           "the state at height "
               + current.manifest().getHeight()

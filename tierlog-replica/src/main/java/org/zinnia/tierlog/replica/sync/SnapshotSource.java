@@ -33,7 +33,7 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  */
 final class SnapshotSource {
   private static final int MAX_PINS = 2;
-  private static final int PIN_IDLE_TIMEOUT_MS = 60_000;
+  static final int PIN_IDLE_TIMEOUT_MS = 60_000;
 
   private static final class Pin {
     final CertifiedState state;

@@ -128,6 +128,19 @@ final class SourceRotation {
     return source;
   }
 
+  /** Returns up to {@code maxCount} random peers other than the source. */
+  List<Integer> drawOtherPeers(int maxCount) {
+    List<Integer> others = new ArrayList<>(peers);
+    others.remove(Integer.valueOf(source));
+    Collections.shuffle(others, random);
+    return others.stream().limit(maxCount).toList();
+  }
+
+  /** Gives the turn that has just begun to {@code peer}. */
+  void setSource(int peer) {
+    source = peer;
+  }
+
   void sendRequest(SyncMessage.Request next) {
     sendRequest(next, timeoutCount / TIMEOUTS_PER_DOUBLING);
   }
