@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.ArchiveUnavailableException;
 import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -34,6 +35,10 @@ public final class LogExecutor implements StateTransfer {
   private final HistoryExecutor history;
   private int callsUntilRetry;
   private long reportedHeight;
+
+  /** The highest block of the last span that a failure of the archive has held up, or 0. */
+  private volatile long archivedHeight;
+
   private volatile @Nullable CertifiedState certifiedState;
   private volatile Consumer<@Nullable CertifiedState> stateListener = _ -> {};
 
@@ -82,6 +87,7 @@ public final class LogExecutor implements StateTransfer {
       store.syncOutcomes();
       publishState(null);
       failure = null;
+      archivedHeight = 0;
       live = createExecutor(log.getSpans().getLast().baseHeight());
     } else if (live.isObsolete()) {
       restartExecution();
@@ -134,13 +140,19 @@ public final class LogExecutor implements StateTransfer {
     }
     try {
       boolean hasExecuted = live.executeNextBlock();
+      if (live.getExecutedHeight() >= archivedHeight) {
+        archivedHeight = 0;
+      }
       CertifiedState state = live.getCertifiedState();
       if (state != null) {
         publishState(state);
       }
       return hasExecuted;
-    } catch (HistoryUnavailableException _) {
-      // The archive is down, and the state may be that of half a block.
+    } catch (HistoryUnavailableException e) {
+      if (e instanceof ArchiveUnavailableException) {
+        archivedHeight = Math.max(archivedHeight, live.getExecutedHeight() + 1);
+      }
+      // The state may be that of half a block.
       restartExecution();
       callsUntilRetry = HistoryExecutor.CALLS_PER_RETRY;
       return false;
@@ -179,6 +191,16 @@ public final class LogExecutor implements StateTransfer {
   @Override
   public long getFirstSkippedHeight() {
     return live.getFirstSkippedHeight();
+  }
+
+  @Override
+  public boolean isWaitingForArchive() {
+    return archivedHeight > 0;
+  }
+
+  @Override
+  public ExecutionState createState() {
+    return new ExecutionState(genesis, machineFactory.get());
   }
 
   @Override

@@ -33,6 +33,9 @@ public interface StateTransfer {
    */
   long getFirstSkippedHeight();
 
+  /** Returns whether execution of the last span needs a block from an archive that is down. */
+  boolean isWaitingForArchive();
+
   /** Returns how many blocks below the last snapshot this process has executed. */
   long getExecutedOldBlockCount();
 
@@ -48,6 +51,9 @@ public interface StateTransfer {
    * real state.
    */
   Consumer<Bytes> createChunkCheck(StateSummary summary, Configuration configuration);
+
+  /** Returns a state of the empty log that is independent of this replica's own. */
+  ExecutionState createState();
 
   /** Returns the summary that the {@code chunks} of a state contain. */
   StateSummary readSummary(List<Bytes> chunks);

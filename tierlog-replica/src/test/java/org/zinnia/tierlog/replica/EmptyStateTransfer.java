@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ChunkSink;
 import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.execution.ExecutionState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -50,4 +51,14 @@ final class EmptyStateTransfer implements StateTransfer {
 
   @Override
   public void requestEventRepair() {}
+
+  @Override
+  public boolean isWaitingForArchive() {
+    return false;
+  }
+
+  @Override
+  public ExecutionState createState() {
+    throw new IllegalArgumentException("this shell has no state");
+  }
 }

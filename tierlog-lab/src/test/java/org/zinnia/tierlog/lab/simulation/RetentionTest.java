@@ -12,7 +12,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -170,11 +169,56 @@ class RetentionTest {
     assertThat(machine.getLog().getHorizonHeight()).isZero();
   }
 
+  /** Two replicas lack the same blocks, and only one running peer has pruned them. */
+  @ParameterizedTest(name = "the horizon has passed their snapshots: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoReplicasBelowTheHorizonOfTheOnlyPeerBecomeComplete(boolean isAboveSnapshots) {
+    AtomicBoolean isBackfillStalled = new AtomicBoolean(true);
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(isBackfillStalled.get()
+                && message.getMessage() instanceof PeerMessage.Sync(SyncMessage answer)
+                && (answer instanceof SyncMessage.Blocks
+                    || answer instanceof SyncMessage.BaseAnswer));
+          }
+        };
+    SnapshotCluster behind =
+        new SnapshotCluster(
+            createSpec()
+                .withMachine(1, new ClusterSpec.MachineSpec(1, hooks, true))
+                .withMachine(2, new ClusterSpec.MachineSpec(2, hooks, true)),
+            1);
+    LogStore peer = behind.getMachine(0).getLog();
+    behind.waitUntil(() -> peer.getHorizonHeight() > 0, "the peer has pruned");
+    List<Machine> machines = List.of(behind.getMachine(1), behind.getMachine(2));
+    for (Machine machine : machines) {
+      machine.wipeDisk();
+      machine.startProcess();
+      behind.waitUntilActive(machine);
+    }
+    behind.getMachine(3).killProcess();
+    long snapshotHeight = machines.getFirst().getLog().getSpans().getLast().baseHeight();
+    if (isAboveSnapshots) {
+      behind.waitUntil(() -> peer.getHorizonHeight() > snapshotHeight, "the horizon has passed");
+    }
+
+    isBackfillStalled.set(false);
+
+    assertThat(
+            behind
+                .cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        machines.stream().allMatch(own -> own.getStatus().missingBlockCount() == 0),
+                    RETENTION_S * 1000 * 3 / 4))
+        .isTrue();
+  }
+
   /** The peers' horizons stay lower for as long as if the period had been set to 0. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1167: only a peer's horizon of at least the same height replaces a damaged base",
-      withExceptions = TimeoutException.class)
   void repairsADamagedBaseAboveTheHorizonsOfAllPeers() throws TimeoutException {
     ClusterSpec spec = createSpec();
     SnapshotCluster ahead =
@@ -199,6 +243,41 @@ class RetentionTest {
     if (!ahead.cluster.getScheduler().runUntil(() -> !retention.isBaseDamaged(), 30_000)) {
       throw new TimeoutException("the base snapshot is still damaged");
     }
+  }
+
+  /** The peers have pruned too, so the replay starts from a base and not from the genesis. */
+  @Test
+  void computesADamagedBaseFromTheLowerBaseOfAPeer() {
+    ClusterSpec spec = createSpec();
+    SnapshotCluster ahead =
+        new SnapshotCluster(spec.withParameters(spec.parameters().withRetentionS(90L)), 1);
+    ahead.cluster.getScheduler().runFor(30_000);
+    ahead.cluster.getMachines().forEach(machine -> machine.setClockSkewMs(100_000));
+    ahead.commitBlocks(100);
+    Machine machine = ahead.getMachine(1);
+    for (Machine other : ahead.cluster.getMachines()) {
+      SegmentStore store = RepairCluster.getStore(other);
+      RetentionStore.Base base = store.getRetention().listBases().get(other == machine ? 2 : 1);
+      Horizon horizon = new Horizon(base.manifest(), store.getBoundaries().getLast());
+      assertThat(store.getRetention().tryAdvanceHorizon(horizon, store.getBoundaries())).isTrue();
+    }
+    long height = machine.getLog().getHorizonHeight();
+    List<Bytes> expected = List.copyOf(RepairCluster.getStore(machine).readBaseState(height));
+    machine.damageDisk(disk -> disk.flipByte("base-" + height + ".snapshot", 100));
+    machine.startProcess();
+    SegmentStore store = RepairCluster.getStore(machine);
+    assertThat(store.startScrub().checkNextBytes(Long.MAX_VALUE)).isFalse();
+    assertThat(store.getRetention().isBaseDamaged()).isTrue();
+
+    assertThat(
+            ahead
+                .cluster
+                .getScheduler()
+                .runUntil(() -> !store.getRetention().isBaseDamaged(), 30_000))
+        .isTrue();
+
+    assertThat(store.getHorizonHeight()).isEqualTo(height);
+    assertThat(store.readBaseState(height)).isEqualTo(expected);
   }
 
   /** A lying leader can move the log's time by this much too. */

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.Blocks;
@@ -37,7 +38,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  *
  * <p>If the lowest range stalls, a {@link HorizonFetcher} finds out whether peers have pruned it.
  * If every range stalls, or only outcomes are missing, a {@link PeerSweep} copies what peers have
- * of the rest. An {@link EventBackfill} runs beside all that.
+ * of the rest. A damaged base snapshot comes last, from a peer or a {@link BaseRebuild}. An {@link
+ * EventBackfill} runs beside all that.
  */
 public final class Backfill {
   /** Bounds the time for which a restore from the own disk holds the protocol thread. */
@@ -45,6 +47,9 @@ public final class Backfill {
 
   /** A range gives way to the next after this many rounds of requests without progress. */
   private static final int MAX_STALLED_ROUNDS = 2;
+
+  /** Each attempt downloads a whole state, so one that fails is not repeated at once. */
+  private static final int REBUILD_RETRY_TIMEOUTS = 64;
 
   private static final System.Logger LOGGER = System.getLogger(Backfill.class.getName());
 
@@ -55,6 +60,7 @@ public final class Backfill {
   private final ReplicaListener listener;
 
   private final SourceRotation sources;
+  private final SourceRotation rebuildSources;
   private final BackfillBudget budget;
 
   private final Deadline retryDeadline;
@@ -69,6 +75,7 @@ public final class Backfill {
   private final PeerSweep sweep;
   private final HorizonFetcher horizonFetcher;
   private final EventBackfill events;
+  private @Nullable BaseRebuild baseRebuild;
 
   /** Whether the result of the sweep's last round has yet to be used. */
   private boolean isSweeping;
@@ -91,6 +98,7 @@ public final class Backfill {
   private long answerBytes;
 
   private long nextSearchMs = Long.MIN_VALUE;
+  private long nextRebuildMs = Long.MIN_VALUE;
 
   public Backfill(
       StepClock clock,
@@ -109,6 +117,7 @@ public final class Backfill {
     this.listener = listener;
     this.sources =
         new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
+    this.rebuildSources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
     this.budget = new BackfillBudget(clock, options.backfillBytesPerSecond());
 
     this.verifier = new CommitVerifier(epochs);
@@ -171,6 +180,11 @@ public final class Backfill {
     events.poll();
     try {
       if (clock.getNowMs() >= nextSearchMs && retryDeadline.hasExpired()) {
+        if (baseRebuild != null
+            && (baseRebuild.hasEnded() || !store.getRetention().isBaseDamaged())) {
+          baseRebuild = null;
+          nextRebuildMs = clock.getNowMs() + REBUILD_RETRY_TIMEOUTS * getTimeoutMs();
+        }
         if (!sweep.isRunning() && !horizonFetcher.isRunning()) {
           selectRange();
         }
@@ -180,6 +194,8 @@ public final class Backfill {
           sweep.poll();
         } else if (extender != null) {
           extendRange(extender);
+        } else if (baseRebuild != null) {
+          baseRebuild.poll();
         }
         reads.discardResults();
       }
@@ -194,6 +210,20 @@ public final class Backfill {
     if (horizonFetcher.poll()) {
       stalledHeight = 0;
       listener.requestExecution();
+    }
+    BaseReplay replay = horizonFetcher.takeLowerBase();
+    Horizon horizon = store.getRetention().findHorizon();
+    if (replay != null && horizon != null) {
+      baseRebuild =
+          new BaseRebuild(
+              clock,
+              epochs,
+              listener,
+              rebuildSources,
+              budget,
+              replay,
+              horizon.base().summary().block(),
+              chunks -> horizonFetcher.tryInstallHorizon(horizon, chunks));
     }
   }
 
@@ -250,6 +280,8 @@ public final class Backfill {
         events.onAnswer(sender, batches);
       } else if (sweep.isRunning()) {
         sweep.onAnswer(sender, answer);
+      } else if (extender == null && baseRebuild != null) {
+        baseRebuild.onAnswer(sender, answer);
       } else if (answer instanceof Blocks blocks) {
         addBlocks(sender, blocks);
       } else if (answer instanceof HashedBatch batch) {
@@ -336,9 +368,12 @@ public final class Backfill {
     }
     if (ranges.isEmpty() && store.getOutcomeTransfer().listMissingOutcomes().isEmpty()) {
       stalledHeight = 0;
+      if (baseRebuild != null) {
+        return;
+      }
       if (store.getRetention().isBaseDamaged()) {
         sources.acceptAnswer();
-        horizonFetcher.startRound(horizonHeight);
+        horizonFetcher.startRepairRound(clock.getNowMs() >= nextRebuildMs);
       }
       // An idle search sets no timer: the next block causes a poll.
       nextSearchMs = clock.getNowMs() + getTimeoutMs();

@@ -9,6 +9,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.Horizon;
+import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.ReplicaListener;
@@ -32,6 +33,8 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
  *
  * <p>A horizon's proof rests on the log's time, which may be ahead, as may every clock. So other
  * peers must {@link #isConfirmed confirm} it.
+ *
+ * <p>It also fetches the lower base from which a {@link BaseRebuild} starts.
  */
 final class HorizonFetcher {
   private static final int COMPLETION_POLL_MS = 2;
@@ -40,7 +43,8 @@ final class HorizonFetcher {
     PENDING,
     INCOMPLETE,
     FAILED,
-    INSTALLED
+    INSTALLED,
+    LOADED_LOWER_BASE
   }
 
   private final IntSupplier self;
@@ -56,6 +60,16 @@ final class HorizonFetcher {
   private boolean isRoundExtended;
 
   private long minHeight;
+
+  /** Whether the round also takes a base below the store's horizon, or the genesis. */
+  private boolean acceptsLowerBase;
+
+  /** Whether the last round of {@link #startRepairRound} has taken none. */
+  private boolean hasAskedForHigherBase;
+
+  /** The read thread sets it before {@link #step}. */
+  private @Nullable BaseReplay lowerBase;
+
   private int remainingSourceCount;
 
   /** The read thread owns it while {@link #step} is pending. */
@@ -89,10 +103,32 @@ final class HorizonFetcher {
     if (LongStream.rangeClosed(0, latest.getNumber())
         .anyMatch(epoch -> epochs.getEpoch(epoch).getParameters().retentionS() != null)) {
       minHeight = height;
+      acceptsLowerBase = false;
       answersByPeer.clear();
       isRoundExtended = false;
       remainingSourceCount = listVoters().size();
     }
+  }
+
+  /**
+   * Looks for a replacement of a damaged base. If {@code mayRebuild}, every second round also takes
+   * a lower one.
+   */
+  void startRepairRound(boolean mayRebuild) {
+    boolean isLowerBaseDue = mayRebuild && hasAskedForHigherBase;
+    startRound(isLowerBaseDue ? 1 : store.getHorizonHeight());
+    acceptsLowerBase = isLowerBaseDue;
+    hasAskedForHigherBase = !isLowerBaseDue;
+  }
+
+  /** Returns, once, the state below the store's horizon with which a round has ended. */
+  @Nullable BaseReplay takeLowerBase() {
+    if (step != null) {
+      return null;
+    }
+    BaseReplay taken = lowerBase;
+    lowerBase = null;
+    return taken;
   }
 
   boolean isRunning() {
@@ -128,7 +164,8 @@ final class HorizonFetcher {
         sources.skipSource();
         endTurn();
       }
-      case INSTALLED -> {
+      case INSTALLED, LOADED_LOWER_BASE -> {
+        hasAskedForHigherBase = false;
         endTurn();
         remainingSourceCount = 0;
       }
@@ -189,15 +226,27 @@ final class HorizonFetcher {
   private StepResult addAnswer(SyncMessage.BaseAnswer answer) {
     try {
       if (download == null) {
-        return answer.horizon() == null ? StepResult.FAILED : startDownload(answer.horizon());
+        if (answer.horizon() != null) {
+          return startDownload(answer.horizon());
+        }
+        return acceptsLowerBase && answer.nextHeight() == 1
+            ? loadLowerBase(null, List.of())
+            : StepResult.FAILED;
       }
       if (answer.page() == null) {
         return StepResult.FAILED;
       }
       download.addPage(answer.page());
-      return download.isComplete()
-          ? installHorizon(download.getHorizon(), download.finishChunks())
-          : StepResult.INCOMPLETE;
+      if (!download.isComplete()) {
+        return StepResult.INCOMPLETE;
+      }
+      Horizon horizon = download.getHorizon();
+      if (acceptsLowerBase && horizon.getHeight() < store.getHorizonHeight()) {
+        return loadLowerBase(horizon.base(), download.finishChunks());
+      }
+      return tryInstallHorizon(horizon, download.finishChunks())
+          ? StepResult.INSTALLED
+          : StepResult.FAILED;
     } catch (InvalidProofException
         | DecodeException
         | IllegalArgumentException
@@ -220,18 +269,22 @@ final class HorizonFetcher {
     return StepResult.INCOMPLETE;
   }
 
-  private StepResult installHorizon(Horizon horizon, List<Bytes> chunks) {
+  private StepResult loadLowerBase(@Nullable SnapshotManifest base, List<Bytes> chunks) {
+    lowerBase = new BaseReplay(states.createState(), epochs, base, chunks);
+    return StepResult.LOADED_LOWER_BASE;
+  }
+
+  /** Runs on a read thread, and throws like {@link StateTransfer#verifyState}. */
+  boolean tryInstallHorizon(Horizon horizon, List<Bytes> chunks) {
     StateSummary summary = horizon.base().summary();
     states.verifyState(summary, chunks, getConfiguration(horizon));
     return store
-            .getRetention()
-            .tryInstallHorizon(
-                horizon,
-                epochs.getBoundaries(horizon.expiry().checkpoint().epoch()),
-                new StateHeader(summary, chunks.getFirst())
-                    .createSnapshot(horizon.base(), List.of(), chunks))
-        ? StepResult.INSTALLED
-        : StepResult.FAILED;
+        .getRetention()
+        .tryInstallHorizon(
+            horizon,
+            epochs.getBoundaries(horizon.expiry().checkpoint().epoch()),
+            new StateHeader(summary, chunks.getFirst())
+                .createSnapshot(horizon.base(), List.of(), chunks));
   }
 
   private Configuration getConfiguration(Horizon horizon) {
