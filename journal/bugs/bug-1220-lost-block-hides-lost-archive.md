@@ -5,7 +5,7 @@ which permits replacing the fourth disk. A receipted payment in an intact block 
 
 **Cause.** The check reported the missing blocks first, and so never reached the archive.
 
-**Fix.** A failed archive comes first. `tierlog_backfill_sources` still ignores it; `tierlog_archive_unreadable` shows it.
+**Fix.** A failed archive comes first. `tierlog_backfill_sources` counts every other voter meanwhile; it was 0 in the test before that change.
 
 **Test.** `MonitoringServerTest`, which failed before the fix.
 

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.replica.ReplicaStatus;
+import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.server.api.LogService;
 import org.zinnia.tierlog.server.api.ReplicaHandle;
@@ -270,6 +272,13 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   @Override
   public Parameters getParameters() {
     return protocol.getIdentity().epochs().getLatestEpoch().getParameters();
+  }
+
+  @Override
+  public int getPeerCount() {
+    NodeIdentity identity = protocol.getIdentity();
+    List<Integer> voters = identity.epochs().getLatestEpoch().getConfiguration().listVoters();
+    return voters.size() - (voters.contains(identity.getLatestId()) ? 1 : 0);
   }
 
   @Override

@@ -15,6 +15,9 @@ public interface MonitoredReplica {
 
   Parameters getParameters();
 
+  /** Returns the number of voters other than this replica. */
+  int getPeerCount();
+
   TrafficCounters getTrafficCounters();
 
   /** Starts to time the stages and the round trips to peers. */

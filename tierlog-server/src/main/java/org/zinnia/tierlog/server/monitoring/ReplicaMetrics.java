@@ -134,10 +134,15 @@ final class ReplicaMetrics {
         "backfill_blocks",
         "Blocks of the history that are missing: skipped by a snapshot, damaged, or without outcomes.",
         ReplicaStatus::missingBlockCount);
-    addStatusMetric(
+    addReplicaMetric(
         "backfill_sources",
         "Members that may have some of the missing history.",
-        status -> status.possibleSources().size());
+        // No peer has been asked for the blocks of a failed archive.
+        (source, sink) ->
+            sink.addSample(
+                source.findArchiveFailure().isPresent()
+                    ? source.getPeerCount()
+                    : source.getStatus().possibleSources().size()));
     addStatusMetric(
         "top_layer_round",
         "Tier 2's round, which counts its view changes in this epoch.",

@@ -2,6 +2,8 @@ package org.zinnia.tierlog.server.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.RecordComponent;
@@ -215,6 +217,12 @@ class MonitoringServerTest {
     assertThat(HealthChecks.checkReadiness(proxy, current.caughtUpAtMs()).orElseThrow())
         .contains("the archive is lost")
         .doesNotContain("more of them");
+    PrometheusRegistry registry = new PrometheusRegistry();
+    ReplicaMetrics.registerMetrics(registry, () -> proxy, 0, Path.of("."));
+    GaugeSnapshot sources =
+        (GaugeSnapshot) registry.scrape("tierlog_backfill_sources"::equals).get(0);
+    assertThat(sources.getDataPoints().getFirst().getValue())
+        .isEqualTo(TestCluster.MEMBER_COUNT - 1);
   }
 
   private ReplicaServer startReplica(TestCluster cluster, int member) throws IOException {
