@@ -95,8 +95,12 @@ public final class DeterminismScanner {
     }
     Checks.checkArgument(!files.isEmpty(), "%s contains no class file", path.toUri());
     List<String> findings = new ArrayList<>();
+    List<ClassModel> models = new ArrayList<>();
     for (Path file : files) {
-      ClassModel model = ClassFile.of().parse(file);
+      models.add(ClassFile.of().parse(file));
+    }
+    EnumKeyScanner enumKeys = new EnumKeyScanner(models);
+    for (ClassModel model : models) {
       String className = model.thisClass().asInternalName().replace('/', '.');
       for (FieldModel field : model.fields()) {
         if (field.flags().has(AccessFlag.STATIC) && !field.flags().has(AccessFlag.FINAL)) {
@@ -106,12 +110,14 @@ public final class DeterminismScanner {
       }
       for (MethodModel method : model.methods()) {
         String methodName = className + "." + method.methodName().stringValue();
-        Stream.concat(
+        Stream.of(
                 method.code().stream()
                     .flatMap(CodeModel::elementStream)
                     .flatMap(DeterminismScanner::findCauses),
                 RuntimeDataScanner.scanMethod(method).stream()
-                    .map(RuntimeDataScanner.Finding::description))
+                    .map(RuntimeDataScanner.Finding::description),
+                enumKeys.scanMethod(model, method).stream())
+            .flatMap(causes -> causes)
             .distinct()
             .forEach(cause -> findings.add(methodName + " " + cause));
       }

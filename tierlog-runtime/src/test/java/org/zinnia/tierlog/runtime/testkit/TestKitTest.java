@@ -15,14 +15,19 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.DayOfWeek;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,5 +110,62 @@ class TestKitTest {
             "calls java/util/Locale.getDefault");
     assertThatThrownBy(() -> DeterminismScanner.scanClasses(directory))
         .hasMessageContaining("contains no class file");
+  }
+
+  enum Side {
+    BUY,
+    SELL
+  }
+
+  /** Only the last three depend on the identity hash of an enum constant. */
+  static final class EnumKeyRules {
+    private final Set<Side> openSides = new HashSet<>();
+
+    static Object listSortedKeys() {
+      Map<Side, Long> totals = new EnumMap<>(Side.class);
+      Map<Side, Long> counts = new LinkedHashMap<>();
+      Map<String, Side> sides = new HashMap<>();
+      return List.of(totals.keySet(), counts.keySet(), sides.keySet());
+    }
+
+    static Object listHashedKeys() {
+      Map<DayOfWeek, Long> totals = new HashMap<>();
+      return totals.keySet();
+    }
+
+    static Object listGroups(List<Side> sides) {
+      Map<Side, List<Side>> groups = sides.stream().collect(Collectors.groupingBy(side -> side));
+      return groups.values();
+    }
+
+    Object getFirstSide() {
+      return openSides.iterator().next();
+    }
+  }
+
+  static final class EnumLookupRules {
+    static Object findTotal(Side side) {
+      Map<Side, Long> totals = new HashMap<>();
+      totals.put(Side.BUY, 1L);
+      return totals.get(side);
+    }
+  }
+
+  /** Bug 1255: both runs of the tester are in one JVM, where a constant keeps its hash. */
+  @Test
+  void findsIteratedHashCollectionsWithEnumKeys(@TempDir Path directory) throws IOException {
+    for (Class<?> type : List.of(EnumKeyRules.class, EnumLookupRules.class, Side.class)) {
+      String name = "TestKitTest$" + type.getSimpleName() + ".class";
+      try (InputStream classFile = TestKitTest.class.getResourceAsStream(name)) {
+        Files.copy(classFile, directory.resolve(name));
+      }
+    }
+
+    assertThat(DeterminismScanner.scanClasses(directory))
+        .map(finding -> finding.replaceAll("^\\S+[$]|, whose.*", ""))
+        .containsExactlyInAnyOrder(
+            "EnumKeyRules.<init> assigns a hash collection with enum keys to openSides",
+            "EnumKeyRules.listHashedKeys assigns a hash collection with enum keys to totals",
+            "EnumKeyRules.listGroups assigns a hash collection with enum keys to groups");
   }
 }
