@@ -7,8 +7,6 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots. Nothing checks a pinned jar under version 5 before the activation |
 | Plans | Voters do not learn `--ignore-observer`. A pruned follower needs `archive import` to be a source. A carried record skips governance's check of readiness. `PlanBaseDownload` does not check its first block's parent. Replicas of 0.4.0 report no retained boundaries. `EpochRuntime.isDemoted` stays set if a plan discards the switch |
 | Plans and clients | `submit --token-file` refuses a gap that a dropped run has left |
-| Imports | Seen twice: an import that pruning overtakes exits with 1 |
-| Archives | Restoring two diverged backups in turn may mix their index parts. Seen without a control: if an abandoned horizon has deleted the first archived segments, `audit --archive` reports damage there after the restore. A fast backfill may archive blocks above the snapshot. With a wrong S3 prefix, one upload may make it look present. Two replicas below the only peer's horizon may block each other |
 | Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. |
 | SDK | A failing HSM still holds a program's event loop. `events --follow` does not refresh its floor. The guard of bug 1130 uses the latest application, and not the client's. Seen 188 times in a run with 27 power cuts: "channel not registered to an event loop" |
 | Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries. A signed key that is restored into a lost block's gap may stay 410 after the repair. The lengths of a pacs.008's five identifiers are not checked |
@@ -16,7 +14,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 
 ## Gaps in the tests
 
-- No test covers `HorizonReads` or the release of the state for bug 1045, the restart of a replica without its next keys for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
+- No test covers the restart of a replica without its next keys for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
 - The simulator's random plans carry no changes, and its operators give all boundaries to every machine, which `recovery submit` does not. The tests of bugs 1122, 1150 to 1156 and 1159 were not seen failing, and bug 1139 has none.
 - Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.

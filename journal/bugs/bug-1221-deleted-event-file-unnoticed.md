@@ -6,6 +6,6 @@ Fixed. **Found by** an independent model tester of the fix of bug 1028, on real 
 
 **Fix.** Events and their copies go to a new file if the current one is shorter than what was written. The check then finds the old one absent.
 
-**Test.** `EventFilesTest.noticesTheDeletionOfTheFileThatIsBeingAppendedTo`, which failed before the fix. The copies' half has no test.
+**Test.** `EventFilesTest.noticesTheDeletionOfTheFileThatIsBeingAppendedTo`, which failed before the fix. `restoresNoBatchIntoADeletedFileOfCopies` fails without the copies' half.
 
 **Cost.** One look-up of a file's size for each append; not measured.

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.LogExecutor;
+import org.zinnia.tierlog.execution.StateHeader;
 import org.zinnia.tierlog.execution.StateMachine;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.storage.SegmentStore;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Bug 1045: a restart of execution loaded the state while readers still held the previous copy. */
@@ -47,6 +52,39 @@ class ExecutionRestartTest {
     assertThat(LedgerCluster.readProvenBalance(latest.application(), "1:0"))
         .isGreaterThan(servedBalance)
         .isEqualTo(10_000 + latest.summary().logSize());
+  }
+
+  @Test
+  void releasesTheServedStateBeforeItLoadsAnInstalledOne() {
+    orderPayments(10, /* hasCertificate= */ true);
+    CertifiedState installed = executor.getCertifiedState();
+    long height = installed.summary().block().height();
+    List<Bytes> chunks = installed.serializer().get();
+    SegmentStore behind = new ScriptedLog(CLUSTER.getEpoch(), new MemoryDisk()).getStore();
+    LogExecutor follower =
+        new LogExecutor(CLUSTER.getGenesis(), behind, behind, this::createLedger, _ -> {});
+    List<Integer> loadCountsAtRelease = new ArrayList<>();
+    follower.setStateListener(
+        state -> {
+          if (state == null) {
+            loadCountsAtRelease.add(loadCount);
+          }
+        });
+    SnapshotManifest manifest =
+        new SnapshotManifest(
+            installed.certificate(),
+            installed.summary(),
+            log.getStore().readBlock(height).proposal(),
+            log.getStore().readAccumulator(height),
+            1);
+
+    behind.appendSnapshot(
+        new StateHeader(installed.summary(), chunks.getFirst())
+            .createSnapshot(manifest, List.of(), chunks));
+    follower.executeNextBlock();
+
+    assertThat(loadCount).isOne();
+    assertThat(loadCountsAtRelease).containsExactly(0);
   }
 
   private void orderPayments(int blockCount, boolean hasCertificate) {

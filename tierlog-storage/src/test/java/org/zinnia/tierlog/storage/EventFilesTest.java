@@ -170,6 +170,22 @@ class EventFilesTest {
     assertThat(store.getGaps().isScanDue()).isTrue();
   }
 
+  /** Bug 1221, for the files of restored batches. */
+  @Test
+  void restoresNoBatchIntoADeletedFileOfCopies() {
+    List<FeedLeaf> feed =
+        leaves.stream().flatMap(List::stream).filter(leaf -> leaf.batch().member() == 0).toList();
+    EventCopies copies = new EventCopies(disk);
+    copies.writeLeaves(feed.subList(0, 10));
+    FilePart deleted = copies.getFirstPart();
+    disk.deleteFile(deleted.getName());
+
+    copies.writeLeaves(feed.subList(10, 20));
+
+    assertThat(disk.hasFile(deleted.getName())).isFalse();
+    assertThat(copies.findSection(copies.listGroups().getLast())).isNotNull();
+  }
+
   private void finishScan() {
     while (store.getGaps().isScanDue()) {
       store.scanNextFile();
