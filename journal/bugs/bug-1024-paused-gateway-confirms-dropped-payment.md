@@ -7,4 +7,4 @@ Fixed. **Found by** an independent model tester, on real processes. A standby wa
 **Fix.** `LogTermGuard`, which every answer about keys passes, first proves freshness if its evidence is a lease old by either clock. That covers the writer's own path too.
 A pause after that check, or one that no clock shows, looks like a slow network.
 
-**Cost.** One commit for a request that lasts over 30 s. **Test.** `WriterOutageTest.confirmsNoDroppedPaymentAfterAPauseThroughAPlan`, which is restored with its pause of 60 s.
+**Cost.** One commit for a request that lasts over 30 s. **Test.** `WriterOutageTest.confirmsNoDroppedPaymentAfterAPauseThroughAPlan`, which is restored with its pause of 60 s. It takes its guard from the factory that the gateway uses.

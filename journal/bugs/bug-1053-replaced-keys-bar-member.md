@@ -15,6 +15,6 @@ connection for two round trips.
 **Not chosen.** Running no engine without the keys would make every replica that replays an epoch from before its rotation a follower. Adding changed secondary sites to the members that lead last changes the leader schedule,
 and is not needed.
 
-**Test.** `RevokedConnectionTest` covers the transport. The other two parts have no test of their own. The tester's script, `replaced_keys_sign_and_bar_member.py`, shows the failure before the fix.
+**Test.** `RevokedConnectionTest` covers the transport. `MissingNextKeysTest` covers the replica without its keys, and fails without that part. Such a replica still sends timeout votes, and would recover if peers heard it, so this part relies on the first. The dropping of early messages has no test. The tester's script, `replaced_keys_sign_and_bar_member.py`, shows the failure before the fix.
 
 **Cost.** Not measured. A replica that has rotated its certificate correctly is not heard in the new epoch until it has reconnected, after two round trips. A rotation reads the new key files once more.

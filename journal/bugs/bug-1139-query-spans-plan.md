@@ -1,7 +1,7 @@
 # Bug 1139: `query` and `getSchema` could join parts from both sides of a recovery plan
 
-**Found by** an independent model tester, by reading, and never reproduced. Each part was verified by itself, so earlier rows could be of a state that a plan had discarded.
+**Found by** an independent model tester, by reading. Each part was verified by itself, so earlier rows could be of a state that a plan had discarded.
 
 **Change.** Both fail if the client's term has changed since their first part, as statements and event reads do.
 
-**Test.** None: the fake replicas serve no rows, and a real answer has a second part only above 1 MiB. **Cost.** The caller repeats the query.
+**Test.** `QueryAcrossPlanTest`, against fake replicas that serve one page at a time. Both cases fail without the change. **Cost.** The caller repeats the query.

@@ -6,7 +6,17 @@ The advice is corrected. **Found by** an independent model tester, on real proce
 
 **Fix.** A look-up's 410 says whether the key is below the cutoff. Otherwise the caller must wait for the request's expiry, as after a 404.
 
-**What remains.** A caller that follows the advice of 0.4.0 can still pay twice. Ordering a record that bars each refused key would prevent that, but also the retry once the keys are found. It was not built.
+**A wrong guess.** This file said that callers who follow the advice of 0.4.0 can still pay twice. That release's docs require the expiry too, and forbid a new key for a lost one. Only the text of its 410 omitted that, and an upgrade replaces it.
+
+**Can the gateway prevent it?** It cannot tell that the new key is for the same trade, so it could only stop the first request. That may wait in the socket of a paused gateway, where nothing shows its age.
+
+| Option | Verdict |
+|---|---|
+| Order a record that bars each refused key | It works. But every look-up of an unknown key would write to the log and use the key up, also one before the first request. An archive's outage would void every key that was tried during it |
+| Make one table's gap bind all later writers | The refusals would never end, even with the keys found |
+| Drop a request that has waited too long | A paused process cannot measure that. The request's `expires_at` does the same in the log |
+
+None was built. The same race follows a 404, and has the same remedy, so a caller who pays under a new key before the expiry can pay twice.
 
 **Test.** `DatedKeysApiTest.refusesSingleRequestsOverHttp` checks the text for a cutoff, and `WriterRouterTest.doesNotCallAKeyUnusableThatMayOnlyBeLost` that for a gap.
 The tester's script follows the earlier advice. A copy that gives the request an expiry, and waits for it, pays the trade once.

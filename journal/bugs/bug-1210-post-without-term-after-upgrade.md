@@ -15,6 +15,7 @@ A caller that followed the released docs got `unknown_reservation`, which used u
 
 **What remains.** A post or void that a plan from before the activation has dropped, and that is repeated without a term afterwards, can act on another reservation, as under version 4.
 So can one whose plan has discarded the activation without carrying it. Nothing in its bytes tells it from a new one.
+A review found no further fix: its bundle is signed again in the new term, and the plan has dropped its idempotency key too. The only rule that rejects it rejects every post without a term, which is this bug. A caller that names the term is safe.
 
 **Tests.** `ReservationTermTest.theTermOfTheActivationNeedsNoNameAndALaterTermDoes` failed before the fix. Another case covers the carried activation. On real processes, the tester's script holds unchanged.
 

@@ -108,6 +108,21 @@ export function foldRange(first: Path, last: Path, leaves: Buffer[]): Buffer {
   return foldNode(0n, first.leafCount, 0);
 }
 
+/** Returns the root that the log had when the block of a verified `proof` was its last. */
+export function computeRootAfterBlock(proof: ReturnType<typeof readInstructionProof>): Buffer {
+  const { index, leafCount } = proof.blockPath;
+  const siblings = [...proof.blockPath.siblings];
+  let hash = foldPath(proof.runPath, computeSha256(RUN_LEAF, proof.run.encoding));
+  for (let node = index, last = leafCount - 1n; last > 0n; node /= 2n, last /= 2n) {
+    const isRightChild = node % 2n === 1n;
+    const sibling = isRightChild || node < last ? siblings.shift() : undefined;
+    if (isRightChild && sibling !== undefined) {
+      hash = computeSha256(INNER_NODE, sibling, hash);
+    }
+  }
+  return hash;
+}
+
 /** Returns what the proof shows, or throws if it does not lead to `logRoot`. */
 export function verifyInstruction(proof: ReturnType<typeof readInstructionProof>, logRoot: Buffer) {
   const { instruction, path, run } = proof;

@@ -7,8 +7,14 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
-import type { Genesis } from "./cluster.js";
+import { isLedgerIndex } from "./application.js";
+import { type readOrderCertificate, readSavedCheckpoint } from "./certificate.js";
+import { type Genesis, listApplications } from "./cluster.js";
+import { Decoder } from "./encoding.js";
+import { computeRootAfterBlock, readInstructionProof } from "./proof.js";
 import { type Receipt, readJson, readReceipt, verifyReceipt } from "./receipt.js";
+
+type Checkpoint = ReturnType<typeof readOrderCertificate>["checkpoint"];
 
 const resolveTestData = (name: string) =>
   fileURLToPath(new URL(`../testdata/${name}`, import.meta.url));
@@ -85,6 +91,47 @@ test("rejects the outcome that another log has at the same index", () => {
     const forged = { ...own, outcome, outcome_proof, epoch_boundaries: resumed.epoch_boundaries };
     assert.throws(() => verifyReceipt(planGenesis, forged), /of another log/);
   }
+});
+
+test("rejects the outcome of the other log of a plan that started no term", () => {
+  const planGenesis = readTestData("termless-plan/genesis.json") as Genesis;
+  const discarded = readTestData("termless-plan/discarded.json") as Receipt;
+  const resumed = readTestData("termless-plan/resumed.json") as Receipt;
+  assert.equal(verifyReceipt(planGenesis, discarded).outcome, "settled");
+  assert.equal(verifyReceipt(planGenesis, resumed).outcome, "insufficient_funds");
+
+  for (const [own, { outcome = "", outcome_proof = "" }] of [
+    [resumed, discarded],
+    [discarded, resumed],
+  ] as const) {
+    const forged = { ...own, outcome, outcome_proof };
+    assert.throws(() => verifyReceipt(planGenesis, forged), /may be of another log/);
+  }
+});
+
+test("finds the root after an instruction's block in a proof against a later log", () => {
+  const saved = Decoder.decodeHex(receipt.saved_checkpoint, readSavedCheckpoint);
+  const proof = Decoder.decodeHex(receipt.instruction_proof, readInstructionProof);
+  assert.deepEqual([proof.blockPath.index, proof.blockPath.leafCount], [1n, 2n]);
+
+  // A third block adds one sibling on the right.
+  const siblings = [...proof.blockPath.siblings, Buffer.alloc(32)];
+  const later = { ...proof, blockPath: { index: 1n, leafCount: 3n, siblings } };
+
+  assert.deepEqual(computeRootAfterBlock(later), saved.order.checkpoint.logRoot);
+});
+
+test("takes a carried upgrade as not retroactive", () => {
+  const application = { jar: Buffer.alloc(32), isRetroactive: true, settings: [] };
+  const isLedgerBelowUpgrade = (isCarried: boolean) => {
+    const nextEpoch = { changes: [{ record: { application } }], isCarried };
+    const checkpoint = { height: 10n, executedHeight: 4n, logSize: 5n, nextEpoch };
+    const boundaries = listApplications(checkpoint as unknown as Checkpoint);
+    return isLedgerIndex(undefined, boundaries, 4n);
+  };
+
+  assert.equal(isLedgerBelowUpgrade(false), false);
+  assert.equal(isLedgerBelowUpgrade(true), true);
 });
 
 test("prints a receipt's control characters as escapes", (context) => {

@@ -13,8 +13,8 @@ import {
 import { createFirstEpoch, createNextEpoch, type Genesis, listApplications } from "./cluster.js";
 import { check, computeSha256, Decoder, parseHex } from "./encoding.js";
 import { readOutcomeProof, verifyOutcome } from "./outcome.js";
-import { readInstructionProof, verifyInstruction } from "./proof.js";
-import { areOfOneLog } from "./term.js";
+import { computeRootAfterBlock, readInstructionProof, verifyInstruction } from "./proof.js";
+import { areOfOneLog, mayPrecedeTermlessPlan } from "./term.js";
 
 export interface Receipt {
   format: string;
@@ -100,11 +100,18 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
   const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
   const { order } = outcomeProof;
-  verifyOrder(order, followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch));
+  const outcomeEpoch = followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch);
+  verifyOrder(order, outcomeEpoch);
   const boundaries = receipt.epoch_boundaries.map((encoded) =>
     Decoder.decodeHex(encoded, readOrderCertificate),
   );
   check(areOfOneLog([saved.order, order], boundaries), "the outcome is of another log");
+  check(
+    !(mayPrecedeTermlessPlan(saved.order, epoch) || mayPrecedeTermlessPlan(order, outcomeEpoch)) ||
+      order.checkpoint.logRoot.equals(saved.order.checkpoint.logRoot) ||
+      order.checkpoint.logRoot.equals(computeRootAfterBlock(proof)),
+    "the outcome may be of another log: a certificate from before protocol version 3 does not show whether a recovery plan has discarded it. Ask a member for a new receipt",
+  );
   const isOfLedger = isLedgerReceipt(genesis, receipt, order.checkpoint.epoch);
   check(
     isOfLedger === (receipt.schema_proof === undefined),

@@ -1,9 +1,11 @@
 // The terms of docs/reference/formats.md, which tell a resumed log from the one that its plan discarded.
 
 import type { readOrderCertificate } from "./certificate.js";
+import type { Epoch } from "./cluster.js";
 
 type Order = ReturnType<typeof readOrderCertificate>;
 
+const FIRST_VERSION_WITH_PLAN_TERMS = 3;
 const ROUND_BITS = 30n;
 const CANDIDATE_BITS = 32n;
 
@@ -55,6 +57,10 @@ export function areOfOneLog(orders: Order[], boundaries: Order[]): boolean {
   );
   return isOneChain(chain) && orders.every((order) => isOfLog(order, chain));
 }
+
+/** A plan of release 0.2.0 started no term, so the term of such a certificate tells no log. */
+export const mayPrecedeTermlessPlan = (order: Order, epoch: Epoch) =>
+  getTerm(order.vote.round) === 0n && epoch.protocolVersion < FIRST_VERSION_WITH_PLAN_TERMS;
 
 /** Returns the term of the epoch that follows `boundaries`. */
 export const getLatestTerm = (boundaries: Order[]) => readNextTerm(boundaries.at(-1)).term;

@@ -5,9 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -178,7 +181,7 @@ final class SubmitCommand implements Callable<Integer> {
       List<Submission> submissions =
           firstToken == null
               ? submitAll(client, instructions, unfinishedRuns)
-              : retryAll(client, instructions, firstToken);
+              : retryAll(client, instructions, firstToken, context.getEpochs().getLatestTerm() > 0);
       RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
 
@@ -295,14 +298,22 @@ final class SubmitCommand implements Callable<Integer> {
   }
 
   private List<Submission> retryAll(
-      TierlogClient client, List<Bytes> instructions, RetryToken firstToken) {
+      TierlogClient client, List<Bytes> instructions, RetryToken firstToken, boolean hasHadPlan) {
     output.printProgress("If interrupted, repeat the command with --retry " + firstToken);
-    List<Submission> submissions = new ArrayList<>();
-    for (Bytes instruction : instructions) {
-      RetryToken token = firstToken.advanceSequence(submissions.size());
-      submissions.add(new Submission(token, client.retry(token, instruction)));
+    Map<RetryToken, Bytes> byToken = new LinkedHashMap<>();
+    instructions.forEach(
+        instruction -> byToken.put(firstToken.advanceSequence(byToken.size()), instruction));
+    Map<RetryToken, CompletableFuture<Receipt>> receipts = new LinkedHashMap<>();
+    // A plan may have dropped earlier runs of the stream. A typed token may instead be wrong.
+    if (tokenFile != null && hasHadPlan) {
+      receipts.putAll(client.retryAll(byToken));
+    } else {
+      byToken.forEach(
+          (token, instruction) -> receipts.put(token, client.retry(token, instruction)));
     }
-    return submissions;
+    return receipts.entrySet().stream()
+        .map(receipt -> new Submission(receipt.getKey(), receipt.getValue()))
+        .toList();
   }
 
   private Result awaitResult(

@@ -360,6 +360,8 @@ class GatewayInstructionTest {
                   .out())
           .contains("recorded");
       verifyFile(rebuilt.createStub().proveRows(query).getProofJson(), "--json").assertSuccess();
+      verifyFile(rebuilt.createStub().streamRowsProof(query).next().getProofJson(), "--json")
+          .assertSuccess();
       String proof = rebuilt.sendGet("tables/records/proof").body();
       assertThat(verifyFile(proof, "--json").parseJson().findValuesAsString("value"))
           .containsExactly("010203", "78");

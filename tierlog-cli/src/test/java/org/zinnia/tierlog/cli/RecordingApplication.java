@@ -21,6 +21,9 @@ import org.zinnia.tierlog.application.Table;
 
 /** Stores every instruction that it receives under its index. It can follow the ledger. */
 public final class RecordingApplication implements Application, ApplicationFactory {
+  /** An instruction of only this byte stops execution. */
+  static final byte STOPPING_BYTE = 0x7f;
+
   private static final Table RECORDS = new Table(100, "records", Long.BYTES);
   private static final OutcomeCode RECORDED = OutcomeCode.createSuccess(100, "recorded");
   private static final EventType COPY = new EventType(100, "copy");
@@ -59,6 +62,9 @@ public final class RecordingApplication implements Application, ApplicationFacto
   public OutcomeCode executeInstruction(Instruction instruction, BlockContext context) {
     byte[] payload = new byte[instruction.payload().limit()];
     instruction.payload().get(0, payload);
+    if (payload.length == 1 && payload[0] == STOPPING_BYTE) {
+      throw new AssertionError("the instruction stops execution");
+    }
     context
         .getState()
         .putValue(

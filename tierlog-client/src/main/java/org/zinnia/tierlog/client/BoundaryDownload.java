@@ -4,6 +4,7 @@ import java.util.List;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -16,6 +17,9 @@ import org.zinnia.tierlog.protocol.proof.WireBytes;
  * <p>After a recovery plan either side may have the boundaries of a discarded log. The first
  * request therefore repeats the last known boundary. If the replica lacks it, a binary search finds
  * the last one that both have.
+ *
+ * <p>A plan of release 0.2.0 started no term, so the known boundaries may be joined from two logs,
+ * and end with one that the replica has. If its next one does not fit, all of its own are verified.
  */
 final class BoundaryDownload {
   private final EpochChain epochs;
@@ -29,6 +33,9 @@ final class BoundaryDownload {
   private long maxSharedCount;
 
   private long firstEpoch;
+
+  /** Whether no known boundary stands for those before it. */
+  private boolean isVerifyingAll;
 
   BoundaryDownload(EpochChain epochs) {
     this.epochs = epochs;
@@ -49,6 +56,24 @@ final class BoundaryDownload {
    * @throws InvalidProofException if no correct replica gives that answer
    */
   boolean addResponse(GetBoundariesResponse response) {
+    try {
+      return addBoundaries(response);
+    } catch (InvalidProofException e) {
+      if (isVerifyingAll
+          || initialCount == 0
+          || initialEpochs.getLatestEpoch().getGenesis().protocolVersion()
+              >= ProtocolVersion.PLAN_TERMS) {
+        throw e;
+      }
+      isVerifyingAll = true;
+      replicaEpochs = initialEpochs.copyUntil(0);
+      maxSharedCount = 0;
+      firstEpoch = 0;
+      return true;
+    }
+  }
+
+  private boolean addBoundaries(GetBoundariesResponse response) {
     List<OrderCertificate> boundaries =
         response.getOrderCertificatesList().stream()
             .map(field -> WireBytes.decodeField(field, OrderCertificate::decode))
@@ -78,11 +103,17 @@ final class BoundaryDownload {
         expectedEpoch);
     // Another download may have verified it meanwhile.
     EpochChain known = initialEpochs.hasBoundary(checkpoint) ? initialEpochs : epochs.copy();
-    if (known.hasBoundary(checkpoint)) {
+    if (!isVerifyingAll && known.hasBoundary(checkpoint)) {
       replicaEpochs = known.copyUntil(expectedEpoch + 1);
       return;
     }
-    replicaEpochs.addBoundary(boundary);
+    try {
+      replicaEpochs.addBoundary(boundary);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidProofException(
+          "the change at the boundary of epoch %d does not follow the earlier ones: %s"
+              .formatted(expectedEpoch, e.getMessage()));
+    }
     InvalidProofException.checkProof(
         replicaEpochs.getMixedEpoch() < 0,
         "the boundary of epoch %d is of another log than the previous one",
@@ -92,7 +123,8 @@ final class BoundaryDownload {
 
   /** Such a replica has nothing new, and a liar could otherwise send each known boundary alone. */
   private boolean isCatchingUp() {
-    return maxSharedCount < getVerifiedCount()
+    return !isVerifyingAll
+        && maxSharedCount < getVerifiedCount()
         && getVerifiedCount() < initialCount
         && initialEpochs.hasBoundary(replicaEpochs.getLatestEpoch().getStartCheckpoint());
   }

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -82,12 +84,15 @@ public final class Receipt {
         getIndex());
     // The two logs of a plan of release 0.2.0 have one term.
     InvalidProofException.checkProof(
-        getProof()
-            .runProof()
-            .computeRootAfterBlock()
-            .equals(execution.blockProof().current().verifyChain().logRoot()),
+        computeRootAfterBlock().equals(execution.blockProof().current().verifyChain().logRoot()),
         "the instruction and the block at index %d are of different logs",
         getIndex());
+    InvalidProofException.checkProof(
+        isLinkedTo(execution, epochs),
+        "the outcome at index %d may be of another log: a certificate from before protocol version %d does not show whether a recovery plan has discarded it. Once the cluster has that version, get a new receipt with: tierlog read --id %s --wait-outcome --receipt FILE",
+        getIndex(),
+        ProtocolVersion.PLAN_TERMS,
+        getId());
     List<OrderCertificate> boundaries =
         epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
     return new Receipt(
@@ -96,6 +101,31 @@ public final class Receipt {
         new Evidence(evidence.clusterId(), boundaries, evidence.saved()),
         proof,
         execution);
+  }
+
+  /**
+   * Returns whether the outcome's certificate has a log root that this receipt's proof implies, or
+   * the terms of both certificates tell their logs.
+   */
+  boolean isLinkedTo(ExecutionProof execution, EpochChain epochs) {
+    OrderCertificate order = execution.outcomeProof().order();
+    Hash logRoot = order.checkpoint().logRoot();
+    return Stream.of(evidence.saved().order(), order)
+            .noneMatch(certificate -> mayPrecedeTermlessPlan(certificate, epochs))
+        || logRoot.equals(getCheckpoint().logRoot())
+        || logRoot.equals(computeRootAfterBlock());
+  }
+
+  private static boolean mayPrecedeTermlessPlan(OrderCertificate order, EpochChain epochs) {
+    // A receipt of a discarded log can be of an epoch that the resumed one has not reached.
+    long epoch = Math.min(order.checkpoint().epoch(), epochs.getLatestEpoch().getNumber());
+    return order.certificate().getView().getTerm() == 0
+        && epochs.getEpoch(epoch).getConfiguration().version() < ProtocolVersion.PLAN_TERMS;
+  }
+
+  /** Returns the root that the log had when the instruction's block was its last. */
+  Hash computeRootAfterBlock() {
+    return getProof().runProof().computeRootAfterBlock();
   }
 
   /** Returns the outcome, if this receipt {@link TierlogClient#proveOutcome proves} it. */

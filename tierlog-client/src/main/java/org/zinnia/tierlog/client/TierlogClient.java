@@ -11,6 +11,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.application.OutcomeCode;
@@ -28,11 +29,14 @@ import org.zinnia.tierlog.protocol.api.ReadBlocksRequest;
 import org.zinnia.tierlog.protocol.api.ReadBlocksResponse;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.Account;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.AccountRange;
@@ -132,7 +136,7 @@ public final class TierlogClient implements AutoCloseable {
 
   /** Like {@link #submit}, but returns empty if the buffer is full. */
   public Optional<Submission> trySubmit(Bytes instruction) {
-    checkIntendedForLedger(instruction);
+    checkIntendedForLedger(instruction, batcher::getApplicationId);
     return batcher.trySubmit(instruction);
   }
 
@@ -144,18 +148,26 @@ public final class TierlogClient implements AutoCloseable {
    * @throws BufferFullException if too many instructions have no receipt yet
    */
   public PreparedSubmission prepare(Bytes instruction) {
-    checkIntendedForLedger(instruction);
+    checkIntendedForLedger(instruction, batcher::getApplicationId);
     return batcher.prepare(instruction);
   }
 
   /** The ledger reads every instruction, so a program's own data could move money. */
-  private void checkIntendedForLedger(Bytes instruction) {
+  private void checkIntendedForLedger(Bytes instruction, LongSupplier applicationId) {
     if (!instruction.isMarkedForLedger()
         && Transfer.isPaymentBy(cluster.getCredentials().member(), instruction)
-        && cluster.getConfiguration().application().jarSha256() == null) {
+        && isLedger(applicationId.getAsLong())) {
       throw new IllegalArgumentException(
           "the instruction decodes as one of the ledger, and would move money. Pass instruction.markForLedger() if it is one, or else put a zero byte before it");
     }
+  }
+
+  /** The application that a bundle names may be in effect again when the bundle is ordered. */
+  private boolean isLedger(long applicationId) {
+    Configuration configuration = cluster.getConfiguration();
+    return configuration.version() >= ProtocolVersion.BUNDLE_APPLICATIONS
+        ? applicationId == configuration.computeApplicationId(ApplicationSpec.DEFAULT)
+        : configuration.application().jarSha256() == null;
   }
 
   /**
@@ -218,7 +230,8 @@ public final class TierlogClient implements AutoCloseable {
     int member = cluster.getCredentials().member();
     Checks.checkRange("member of the identifier", firstToken.id().member(), member, member);
     if (!StreamId.isGatewayStream(firstToken.id().stream())) {
-      instructions.forEach(this::checkIntendedForLedger);
+      instructions.forEach(
+          instruction -> checkIntendedForLedger(instruction, firstToken::applicationId));
     }
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
     List<CompletableFuture<Receipt>> receipts =
@@ -391,7 +404,23 @@ public final class TierlogClient implements AutoCloseable {
                                 outcome.proof(),
                                 block.proof(),
                                 outcome.schemaProof())))
-        .thenApply(execution -> receipt.withExecution(execution, cluster.getEpochs().copy()));
+        .thenCompose(
+            execution ->
+                renewUnlessLinked(receipt, execution)
+                    .thenApply(
+                        current -> current.withExecution(execution, cluster.getEpochs().copy())));
+  }
+
+  /** A later certificate of the same block may be {@link Receipt#isLinkedTo linked}. */
+  private CompletableFuture<Receipt> renewUnlessLinked(Receipt receipt, ExecutionProof execution) {
+    if (receipt.isLinkedTo(execution, cluster.getEpochs().copy())) {
+      return CompletableFuture.completedFuture(receipt);
+    }
+    Hash root = receipt.computeRootAfterBlock();
+    return lookUp(receipt.getId())
+        .thenApply(
+            found ->
+                found.filter(later -> later.computeRootAfterBlock().equals(root)).orElse(receipt));
   }
 
   /** Returns the certified indexes and timestamp of the block that ordered {@code index}. */
@@ -522,6 +551,7 @@ public final class TierlogClient implements AutoCloseable {
         () -> {
           long term = getLatestTerm();
           FeedCursor cursor = resolveCursor(start);
+          reader.refreshFloorIfDue();
           return reader
               .readEvents(member, cursor)
               .thenApply(

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -53,6 +54,45 @@ class DiscardedBoundaryTest extends ClientTestBase {
 
     assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
     assertThat(fetchBoundaries(HOLDER)).isEqualTo(cluster.getLog().getBoundaries());
+  }
+
+  /** Bug 1260: the resumed log's record has the number of the discarded one. */
+  @Test
+  void aCorrectReplicaReplacesAChainThatALiarHasJoinedFromTwoLogs() throws Exception {
+    fetchJoinedChain(() -> endEpochs(1));
+
+    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(fetchBoundaries(HOLDER)).isEqualTo(cluster.getLog().getBoundaries());
+    assertThat(context.getConfiguration().getMember(1))
+        .isEqualTo(cluster.getGenesis().members().get(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1140: no certificate tells which of two records with one number a log has kept",
+      withExceptions = AssertionError.class)
+  void aLiarCannotReplaceARecordByADiscardedOneWithTheSameNumber() throws Exception {
+    fetchJoinedChain(() -> cluster.replaceClientKey(2, FakeCluster.getClientSecret(10)));
+
+    assertThat(fetchBoundaries(RESUMED)).isEqualTo(cluster.getLog().getBoundaries());
+  }
+
+  /** A plan without a term discards the record that ends epoch 0, which the liar still serves. */
+  private void fetchJoinedChain(Runnable endFirstResumedEpoch) throws Exception {
+    restartWithVersion(2);
+    FakeLog backup = cluster.copyLog();
+    cluster.replaceClientKey(1, FakeCluster.getClientSecret(9));
+    OrderCertificate discarded = cluster.getLog().getBoundaries().getFirst();
+    cluster.restoreLog(backup, 0);
+    endFirstResumedEpoch.run();
+    endEpochs(2);
+    cluster.activateNextVersion();
+    cluster.getReplica(HOLDER).firstBoundary = discarded;
+    while (context.getEpochs().getLatestEpoch().getNumber() < 3) {
+      assertThat(Thread.interrupted()).isFalse();
+      BoundaryFetcher.fetchBoundaries(
+          context.getEpochs(), cluster.getGenesis().members().get(HOLDER).clientAddress());
+    }
   }
 
   @Test

@@ -32,6 +32,8 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
@@ -193,6 +195,11 @@ public final class FakeCluster implements AutoCloseable {
   /** Sets the outcome that later blocks certify for every instruction. */
   public void setOutcome(Outcome outcome) {
     log.outcome = outcome;
+  }
+
+  /** Makes later blocks certify these rows, of which each answer has one or two pages. */
+  public void setRows(Map<Table, List<Row>> rowsByTable) {
+    log.rows = new FakeRows(rowsByTable);
   }
 
   /** While set, clients can connect and read, but no instruction is ordered. */

@@ -87,6 +87,9 @@ public final class FakeLog {
 
   volatile Outcome outcome = Outcome.SETTLED;
 
+  /** If set, later states have only these rows, and neither balances nor feeds. */
+  volatile FakeRows rows;
+
   /** While set, replicas prove no nonce, and still answer other calls. */
   volatile boolean isStopped;
 
@@ -208,6 +211,7 @@ public final class FakeLog {
             outcome,
             List.copyOf(blocks),
             feeds,
+            rows,
             snapshots.size() + 1,
             timeOffsetMs,
             getLogSize(),
@@ -263,6 +267,7 @@ public final class FakeLog {
         Outcome outcome,
         List<List<OrderedRun>> blocks,
         FakeFeeds feeds,
+        FakeRows rows,
         long height,
         long timeOffsetMs,
         long logSize,
@@ -281,7 +286,9 @@ public final class FakeLog {
               1,
               proveOutcomes(logSize, outcome).computeOutcomeRoot(),
               StreamCountersProof.computeStreamsDigest(proveCounters(0).memberHashes()),
-              proveBalance(0, logSize).computeApplicationDigest());
+              rows == null
+                  ? proveBalance(0, logSize).computeApplicationDigest()
+                  : rows.provePages(0, 0).getRoot());
       Checkpoint checkpoint =
           new Checkpoint(
               epoch.getNumber(),

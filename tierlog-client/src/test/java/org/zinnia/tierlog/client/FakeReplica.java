@@ -37,6 +37,7 @@ import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessRequest;
 import org.zinnia.tierlog.protocol.api.ProveFreshnessResponse;
+import org.zinnia.tierlog.protocol.api.QueryStateRequest;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
@@ -57,6 +58,7 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
@@ -143,6 +145,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   /** If set, look-ups of the instructions in this state are answered as pruned. */
   volatile Snapshot horizon;
+
+  /** If set, it is served in place of the boundary of epoch 0. */
+  volatile OrderCertificate firstBoundary;
 
   volatile FakeLog log;
 
@@ -418,6 +423,17 @@ final class FakeReplica extends LogGrpc.LogImplBase {
   }
 
   @Override
+  public void queryState(QueryStateRequest request, StreamObserver<StateResponse> responses) {
+    beforeOutcomes.run();
+    answerRead(
+        responses,
+        snapshot ->
+            createState(
+                snapshot,
+                log.rows.proveRows(request.getTableId(), request.getFirstKey().toByteArray())));
+  }
+
+  @Override
   public void readEvents(ReadEventsRequest request, StreamObserver<StateResponse> responses) {
     ((ServerCallStreamObserver<StateResponse>) responses).setOnCancelHandler(() -> {});
     beforeOutcomes.run();
@@ -470,6 +486,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
         log.getBoundaries().stream()
             .skip(request.getFirstEpoch())
             .limit(1)
+            .map(own -> firstBoundary != null && request.getFirstEpoch() == 0 ? firstBoundary : own)
             .map(WireBytes::encodeField)
             .toList();
     GetBoundariesResponse.Builder response =

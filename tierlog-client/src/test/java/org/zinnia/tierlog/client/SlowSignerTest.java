@@ -1,12 +1,17 @@
 package org.zinnia.tierlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
@@ -42,5 +47,35 @@ class SlowSignerTest extends ClientTestBase {
             .toList();
 
     assertThat(statuses).doesNotContainNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1061: a client signs on the event loop that runs its timeouts",
+      withExceptions = AssertionError.class)
+  void aSignerThatHangsDoesNotSuspendTheReadTimeout() {
+    Signer key = FakeCluster.getKeys(0).client();
+    CompletableFuture<Boolean> repair = new CompletableFuture<>();
+    Signer hangingKey =
+        new Signer() {
+          @Override
+          public Bytes getPublicKey() {
+            return key.getPublicKey();
+          }
+
+          @Override
+          public Bytes sign(Bytes message) {
+            repair.join();
+            return key.sign(message);
+          }
+        };
+
+    try {
+      assertThatThrownBy(
+              () -> context.newClient(0, hangingKey, 100).connect().get(5, TimeUnit.SECONDS))
+          .isInstanceOf(ExecutionException.class);
+    } finally {
+      repair.complete(true);
+    }
   }
 }

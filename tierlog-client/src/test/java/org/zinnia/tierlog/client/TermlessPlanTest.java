@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /**
@@ -40,9 +39,6 @@ class TermlessPlanTest extends ClientTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1140: a released receipt has nothing that ties its outcome proof to its log",
-      withExceptions = AssertionError.class)
   void aFileWithOnlyTheOutcomeProofOfTheDiscardedLogIsInvalid() throws Exception {
     saveInBothLogs();
     ReceiptFile file = unpaid.toFile();
@@ -60,7 +56,24 @@ class TermlessPlanTest extends ClientTestBase {
                 Outcome.SETTLED, settled.outcomeProof(), file.execution().blockProof()));
 
     assertThatThrownBy(
-        () -> new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged));
+            () ->
+                new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged))
+        .hasMessageContainingAll("may be of another log", "get a new receipt");
+  }
+
+  @Test
+  void anOldReceiptGetsAnOutcomeThatVerifiesAfterTheLogHasGrown() throws Exception {
+    saveInBothLogs();
+    cluster.commitBundle("1:0:0", "later");
+    cluster.activateNextVersion();
+
+    ReceiptFile file = connectFifoClient().proveOutcome(unpaid).join().toFile();
+
+    assertThat(
+            new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO)
+                .verifyReceipt(file)
+                .getOutcome())
+        .contains(Outcome.INSUFFICIENT_FUNDS);
   }
 
   private FakeLog saveInBothLogs() throws Exception {

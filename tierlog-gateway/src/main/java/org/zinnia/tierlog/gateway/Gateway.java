@@ -180,7 +180,7 @@ public final class Gateway implements AutoCloseable {
         new GatewayService(
             parts.identity(),
             session.log().getClient(),
-            session.log()::getLogTerm,
+            session.log(),
             session.election(),
             admission.getMetrics(),
             auditLog,

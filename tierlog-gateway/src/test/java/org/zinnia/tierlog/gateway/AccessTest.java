@@ -53,7 +53,13 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(120)
 class AccessTest {
   private static final List<String> QUERY_METHODS =
-      List.of("GetReservation", "GetApplication", "QueryRows", "ProveRows", "ReadEvents");
+      List.of(
+          "GetReservation",
+          "GetApplication",
+          "QueryRows",
+          "ProveRows",
+          "StreamRowsProof",
+          "ReadEvents");
 
   private static final String FILE =
       IsoFiles.createFile("run", IsoFiles.createKeyedTransaction("audited-file", "")).strip();

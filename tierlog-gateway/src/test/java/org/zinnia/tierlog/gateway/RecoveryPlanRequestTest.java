@@ -8,6 +8,7 @@ import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -15,7 +16,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
@@ -56,22 +58,26 @@ class RecoveryPlanRequestTest {
     assertUnavailable(caller.sendGet(path));
   }
 
-  /** The plan falls between two reads of one request, which needs replicas of release 0.2.0. */
+  /** Bug 1140: replicas of 0.2.0 can carry out a plan between two reads, and start no term. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1140: a plan of 0.2.0 starts no term that would fail the request",
-      withExceptions = AssertionError.class)
-  void returnsNoOutcomeFromAnotherLogOfTheSameTerm() {
-    var backup = fixture.cluster.copyLog();
-    caller.postPayment("key", 1).join();
-    fixture.cluster.runBeforeOutcomeReads(
-        () -> {
-          fixture.cluster.restoreLog(backup, 0);
-          fixture.cluster.setOutcome(Outcome.SETTLED);
-          fixture.cluster.commitBundle("1:0:0", "replacement");
-        });
+  void servesNoClusterInWhichAPlanMayStartNoTerm(@TempDir Path directory) throws Exception {
+    FakeCluster cluster = FakeCluster.createWithVersion(ProtocolVersion.PLAN_TERMS - 1);
+    FutureTask<GatewayFixture> start =
+        new FutureTask<>(() -> new GatewayFixture(cluster, directory, Duration.ofMinutes(1), null));
+    try (CapturedLog log = new CapturedLog()) {
+      Thread.ofPlatform().daemon().start(start);
+      GatewayFixture.waitUntil(
+          () -> log.getLines().stream().anyMatch(line -> line.contains("runs protocol version 2")));
+    }
+    assertThat(start.isDone()).isFalse();
 
-    assertThat(caller.sendGet("/v1/payments/key").body()).doesNotContain("settled");
+    cluster.activateNextVersion();
+    cluster.activateNextVersion();
+
+    try (GatewayFixture upgraded = start.get()) {
+      assertThat(new HttpCaller(upgraded.gateway).postPayment("key", 1).join().statusCode())
+          .isEqualTo(201);
+    }
   }
 
   /** Bug 288. */

@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.dissemination.MemoryStore;
 import org.zinnia.tierlog.dissemination.RecordingShell;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -33,6 +36,10 @@ final class LockstepCluster {
   private long nowMs;
 
   LockstepCluster(SigningCluster keys) {
+    this(keys, replicaKeys -> replicaKeys);
+  }
+
+  LockstepCluster(SigningCluster keys, Function<ReplicaKeys, Keyring> keyringFactory) {
     Epoch epoch = keys.getEpoch();
     this.keys = keys;
     reader = new MessageReader(new EpochChain(epoch));
@@ -44,7 +51,7 @@ final class LockstepCluster {
       replicas.add(
           new Replica(
               new EpochChain(epoch),
-              shell.keys,
+              keyringFactory.apply(shell.keys),
               shell.store,
               shell,
               shell,

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.Receipt;
@@ -26,6 +25,7 @@ import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
+import org.zinnia.tierlog.gateway.payment.LogAccess;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
@@ -97,7 +97,7 @@ public final class GatewayService {
   public GatewayService(
       MemberIdentity identity,
       TierlogClient client,
-      LongSupplier logTerm,
+      LogAccess log,
       WriterElection election,
       GatewayMetrics metrics,
       AuditLog auditLog,
@@ -108,8 +108,7 @@ public final class GatewayService {
     this.member = identity.member();
     this.client = client;
     this.floorRefreshes = new CoalescedRead<>(client::refreshFloor);
-    this.termGuard =
-        new LogTermGuard(logTerm, floorRefreshes::requestRead, System::currentTimeMillis, timeout);
+    this.termGuard = LogTermGuard.create(log, timeout);
     this.election = election;
     this.router = new WriterRouter(election, client::getFloor, metrics, WRITER_RETRY_DELAY);
 

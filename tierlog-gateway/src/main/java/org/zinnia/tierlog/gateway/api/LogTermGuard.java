@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.zinnia.tierlog.gateway.payment.LogAccess;
+import org.zinnia.tierlog.gateway.writer.CoalescedRead;
 import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 
 /**
@@ -16,6 +18,15 @@ public record LogTermGuard(
     Supplier<CompletableFuture<?>> freshnessProof,
     LongSupplier wallClockMs,
     Duration timeout) {
+  /** Creates the guard of the requests that read through {@code log}. */
+  public static LogTermGuard create(LogAccess log, Duration timeout) {
+    return new LogTermGuard(
+        log::getLogTerm,
+        new CoalescedRead<>(log::refreshFloor)::requestRead,
+        log::getHostTimeMs,
+        timeout);
+  }
+
   public <T> T runInOneTerm(Supplier<T> request) {
     Runnable termCheck = createTermCheck();
     T result = request.get();

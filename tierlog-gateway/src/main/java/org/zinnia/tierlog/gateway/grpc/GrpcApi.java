@@ -140,9 +140,28 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 request,
                 proven ->
                     responses.onNext(
-                        ProveRowsResponse.newBuilder()
-                            .setProofJson(proven.file().formatJson())
-                            .build())));
+                        ResponseSplitter.checkUnarySize(
+                            encodeProof(proven.file().formatJson()), "StreamRowsProof"))));
+  }
+
+  @Override
+  public void streamRowsProof(
+      QueryRowsRequest request, StreamObserver<ProveRowsResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getStreamRowsProofMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            runQuery(
+                service,
+                request,
+                proven ->
+                    ResponseSplitter.splitText(proven.file().formatJson())
+                        .forEach(part -> sink.accept(encodeProof(part)))));
+  }
+
+  private static ProveRowsResponse encodeProof(String json) {
+    return ProveRowsResponse.newBuilder().setProofJson(json).build();
   }
 
   private void runQuery(
@@ -201,9 +220,28 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 request.getProveOutcome(),
                 receipt ->
                     sink.accept(
-                        GetReceiptResponse.newBuilder()
-                            .setReceiptJson(receipt.formatJson())
-                            .build())));
+                        ResponseSplitter.checkUnarySize(
+                            encodeReceipt(receipt.formatJson()), "StreamReceipt"))));
+  }
+
+  @Override
+  public void streamReceipt(
+      GetReceiptRequest request, StreamObserver<GetReceiptResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getStreamReceiptMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            service.getReceipt(
+                request.getIdempotencyKey(),
+                request.getProveOutcome(),
+                receipt ->
+                    ResponseSplitter.splitText(receipt.formatJson())
+                        .forEach(part -> sink.accept(encodeReceipt(part)))));
+  }
+
+  private static GetReceiptResponse encodeReceipt(String json) {
+    return GetReceiptResponse.newBuilder().setReceiptJson(json).build();
   }
 
   @Override

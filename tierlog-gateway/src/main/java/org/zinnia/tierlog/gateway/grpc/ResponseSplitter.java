@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.grpc;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -46,6 +47,11 @@ final class ResponseSplitter {
         MAX_MESSAGE_BYTES,
         streamingMethod);
     return response;
+  }
+
+  /** {@code text} must be ASCII, as a proof file is. */
+  static Iterable<String> splitText(String text) {
+    return Splitter.fixedLength(MAX_PART_BYTES).split(text);
   }
 
   static List<FollowLogResponse> splitEntries(FollowLogResponse page) {

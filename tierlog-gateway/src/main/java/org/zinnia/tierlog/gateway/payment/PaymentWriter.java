@@ -85,6 +85,7 @@ public final class PaymentWriter {
   private final StreamSet streams;
   private final KeyTable table;
   private final KeyLookUps lookUps;
+  private final UnknownIndexes unknownIndexes;
   private final CutoffPolicy cutoffs;
   private final Executor executor;
   private final WriterGeneration generation;
@@ -114,6 +115,7 @@ public final class PaymentWriter {
     this.streams = streams;
     this.table = table;
     this.lookUps = new KeyLookUps(table);
+    this.unknownIndexes = new UnknownIndexes(log);
     this.cutoffs = cutoffs;
     this.executor = executor;
     this.generation = generation;
@@ -371,8 +373,7 @@ public final class PaymentWriter {
     return pendingPayments.containsKey(key)
         ? Optional.of(waiters.addWaiter(key, toResult))
         : Optional.ofNullable(tableRows.get(key))
-            .map(toResult)
-            .map(CompletableFuture::completedFuture);
+            .map(saved -> unknownIndexes.resolveIndex(saved).thenApply(toResult));
   }
 
   private CompletableFuture<SubmitResult> submitPayment(

@@ -170,6 +170,7 @@ class ModelProcess implements LogAccess {
       return new CompletableFuture<>();
     }
     floor = log.entries.size();
+    knownLogTerm = null;
     return CompletableFuture.completedFuture(null);
   }
 

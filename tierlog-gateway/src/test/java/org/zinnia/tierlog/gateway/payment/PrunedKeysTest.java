@@ -78,6 +78,32 @@ class PrunedKeysTest {
     assertThatThrownBy(openProcess("a")::takeOver).isInstanceOf(IncompleteTableException.class);
   }
 
+  /** Bug 1262. */
+  @Test
+  void aSignedKeyOfALostBlockGetsItsIndexOnceTheBlockIsRestored() throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    var _ = killed.submitPayment("pending");
+    killed.resendBundles();
+    killed.close();
+    long index = log.entries.getLast().index();
+    log.lostIndexes.add(index);
+    PrunedModelProcess restarted = openProcess("a");
+    restarted.isPruning = false;
+    restarted.keys.updateTable(Duration.ZERO);
+    restarted.takeOver();
+    assertThat(restarted.savePayment("pending")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(restarted.savePayment("new")).isEqualTo(SAVED);
+
+    log.lostIndexes.clear();
+    restarted.close();
+    PrunedModelProcess repaired = openProcess("a").takeOver();
+
+    assertThat(repaired.savePayment("pending")).isEqualTo(REPLAYED);
+    assertThat(repaired.writer.findPayment("pending").orElseThrow().join().index())
+        .isEqualTo(index);
+    assertThat(log.listPaidKeys()).containsExactly("pending", "new");
+  }
+
   /** Bug 1118. */
   @Test
   void losesNoKeyIfAStandbyIsKilledDuringItsTakeover() throws IOException {

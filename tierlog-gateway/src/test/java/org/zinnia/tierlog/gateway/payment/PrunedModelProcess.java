@@ -37,6 +37,9 @@ final class PrunedModelProcess extends ModelProcess
   /** A term that the log does not descend from, of which it proves no entry to be kept. */
   long discardedTerm = -1;
 
+  /** If false, the lost indexes are those of lost blocks, of which no horizon is proven. */
+  boolean isPruning = true;
+
   int firstProtocolVersion = ProtocolVersion.LATEST;
 
   private final ModelLog modelLog;
@@ -120,7 +123,7 @@ final class PrunedModelProcess extends ModelProcess
             .count();
     return CompletableFuture.completedFuture(
         Optional.of(Horizons.createError(firstIndex, firstSequence, modelLog.timeMs))
-            .filter(_ -> id.sequence() < firstSequence));
+            .filter(_ -> isPruning && id.sequence() < firstSequence));
   }
 
   @Override

@@ -83,15 +83,7 @@ class WriterOutageTest {
   /** Bugs 225 and 1024. */
   @Test
   void confirmsNoDroppedPaymentAfterAPauseThroughAPlan() {
-    LogTermGuard guard =
-        new LogTermGuard(
-            first::getLogTerm,
-            () -> {
-              first.knownLogTerm = null;
-              return first.refreshFloor();
-            },
-            first::getHostTimeMs,
-            Duration.ofMinutes(5));
+    LogTermGuard guard = LogTermGuard.create(first, Duration.ofMinutes(5));
     Supplier<SubmitResult> request =
         () -> {
           CompletableFuture<SubmitResult> result = submitPayment(first, "dropped");
