@@ -30,7 +30,7 @@ Neither was paid, and that answer is documented once the rejection is pruned. On
 
 ## Seeds with observers, governance and disk loss, on `6a5fbbac`
 
-2,000 seeds from 900000 with four members held. Of 1,000 from 910000 with five, one stalled after a plan, and none violated safety. It is not traced, and may be [bug 1178](bugs/bug-1178-plan-promotes-lost-standby.md):
+2,000 seeds from 900000 with four members held. Of 1,000 from 910000 with five, one stalled after a plan, and none violated safety. That was [bug 1178](bugs/bug-1178-plan-promotes-lost-standby.md), and the seed holds with its fix:
 
 ```sh
 ./tierlog simulate --seed 910936 --members 5 --governance --observers --disk-loss --trace

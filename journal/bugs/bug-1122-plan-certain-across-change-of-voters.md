@@ -8,6 +8,6 @@ The other three voters saved payments and lost their disks. A plan without any c
 **Fix.** Reports and the plan file now have the plan's block, which its certificate authenticates. If that block ends the epoch, the count is the lower of the two epochs', and a replica that the boundary removes, replaces or gives other keys does not count in the second.
 Without the block, a plan counts as uncertain. No further epoch matters, since it would need a commit in the second.
 
-**Test.** `RecoveryPlanTest.anIntactReplicaThatThePlansBoundaryReplacesRulesOutNoLaterBlock`.
+**Test.** `RecoveryPlanTest.anIntactReplicaThatThePlansBoundaryReplacesRulesOutNoLaterBlock`, which fails if the count ignores the next epoch.
 
 **Cost.** Such a plan needs `--give-up-from-index`, even if the promoted replica is intact and could vouch for the next epoch.

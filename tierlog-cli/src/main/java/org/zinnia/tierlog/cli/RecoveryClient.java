@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
@@ -24,6 +25,7 @@ import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
@@ -137,6 +139,43 @@ final class RecoveryClient {
     }
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if the plan's carried changes would leave no quorum
+   * with keys. No later plan could then be signed.
+   */
+  void checkNextKeys(RecoveryCertificate certificate) {
+    List<Integer> nextVoters =
+        epoch.getConfiguration().applyChange(certificate.statement().carried(), 0).listVoters();
+    List<CompletableFuture<Boolean>> answers =
+        nextVoters.stream()
+            .map(
+                member ->
+                    epoch.getConfiguration().isVoter(member)
+                        ? client
+                            .recoverReplica(
+                                member,
+                                createRequest(certificate, member).setIsDryRun(true).build(),
+                                timeoutMs)
+                            .handle((answer, _) -> answer != null && answer.getLacksNextKeys())
+                        : CompletableFuture.completedFuture(false))
+            .toList();
+    List<Integer> membersWithoutKeys =
+        IntStream.range(0, answers.size())
+            .filter(index -> answers.get(index).join())
+            .mapToObj(nextVoters::get)
+            .toList();
+    Checks.checkArgument(
+        nextVoters.size() - membersWithoutKeys.size() >= Quorums.getQuorum(nextVoters.size()),
+        "the replicas of members %s lack the keys that the carried changes give them, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
+        membersWithoutKeys);
+  }
+
+  private RecoverRequest.Builder createRequest(RecoveryCertificate certificate, int node) {
+    return RecoverRequest.newBuilder()
+        .setCertificate(WireBytes.encodeField(certificate))
+        .addAllBoundaries(listMissingBoundaries(node));
+  }
+
   /** Returns those of the plan's term once its boundary is known, and else those of its epoch. */
   ValidatorSet getVoters(RecoveryPlan plan) {
     Epoch latest = epochs.getLatestEpoch();
@@ -149,7 +188,7 @@ final class RecoveryClient {
    */
   int submitPlan(RecoveryCertificate certificate, ValidatorSet voters) throws IOException {
     RecoveryPlan plan = certificate.statement();
-    ByteString encoding = WireBytes.encodeField(certificate);
+
     Stream<Integer> promoted =
         plan.promotedProcesses().stream()
             .map(process -> epoch.getConfiguration().getNodeId(process.siteId()))
@@ -157,11 +196,7 @@ final class RecoveryClient {
     Map<Integer, RecoveryReport> reports =
         callReplicas(
             Stream.concat(voters.getMembers().stream(), promoted).distinct().toList(),
-            node ->
-                RecoverRequest.newBuilder()
-                    .setCertificate(encoding)
-                    .addAllBoundaries(listMissingBoundaries(node))
-                    .build());
+            node -> createRequest(certificate, node).build());
     if (epochs.getLatestTerm() < plan.term()
         && reports.values().stream()
             .map(RecoveryReport::highest)

@@ -46,6 +46,9 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
               ? ""
               : ". " + checked.summary().describeAbsentSites();
       replicas.createPlanner(output).checkPlan(certificate.statement());
+      if (certificate.statement().carried() != null) {
+        replicas.checkNextKeys(certificate);
+      }
       Result result = new Result(submitUntilRecovered(replicas, certificate, errorSuffix));
       replicas.checkLogCommits(errorSuffix);
       output.printResult(

@@ -27,6 +27,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaKeyring;
 
 /** Bug 1048: all data directories are lost after a member's client key has been revoked. */
 @Timeout(180)
@@ -222,6 +223,31 @@ class CarriedChangesTest {
     CommandResult result = submitPlan(proposePlan("--ignore-member 3"), "--ignore-member 3 ");
 
     result.assertSuccess();
+  }
+
+  /** Bug 1234: two hosts are restored with the keys that they had before their rotations. */
+  @Test
+  void aPlanIsRefusedIfItsCarriedRotationsLeaveNoQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    List<Integer> rotatedMembers = List.of(2, 3);
+    for (int member : rotatedMembers) {
+      copyTree(cluster.getKeyDirectory(member), directory.resolve("old-keys-" + member));
+      cluster.updateMember(member, "--rotate replica");
+      cluster.waitUntilActive(member);
+    }
+    for (int member : rotatedMembers) {
+      Files.move(cluster.getKeyDirectory(member), directory.resolve("new-keys-" + member));
+      Files.move(directory.resolve("old-keys-" + member), cluster.getKeyDirectory(member));
+    }
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    Path plan = proposePlan("");
+
+    assertThat(submitPlan(plan, "").err()).contains("members [2, 3] lack", "--give-up-changes");
+
+    Files.move(
+        directory.resolve("new-keys-2"),
+        ReplicaKeyring.resolveNextDirectory(cluster.getKeyDirectory(2)));
+    carryOutPlan(plan);
   }
 
   private void waitUntilStateIsCertified() throws IOException {

@@ -14,6 +14,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /** Bug 1020: all voters have lost the end of the log, and a replica without a vote has it. */
@@ -35,6 +36,24 @@ class PlanSourceTest {
 
     assertThatVotersResumeWith(last.getRef());
     assertThat(new SimulatedObservers(cluster).waitUntilCurrent()).containsExactly(follower);
+  }
+
+  /** The voters do not learn of {@code --ignore-observer}, and may ask that follower for blocks. */
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 0", "true, 1000000"})
+  void aRunningFollowerThatAPlanIgnoresDoesNotStallIt(
+      boolean areDisksEmpty, long maxDiscardedHeight) {
+    loseVotersDisks(1000, areDisksEmpty);
+
+    operators.submitPlan(operators.signPlan(voters, maxDiscardedHeight));
+    try {
+      cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 15_000);
+    } catch (DiscardedLogException _) {
+      follower.killProcess();
+      cluster.getScheduler().runFor(15_000);
+    }
+
+    assertThat(voters).extracting(Machine::getStatus).allMatch(ReplicaStatus::isActive);
   }
 
   @Test

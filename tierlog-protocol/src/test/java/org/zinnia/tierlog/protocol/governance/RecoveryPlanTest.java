@@ -18,9 +18,11 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
+import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -62,6 +64,69 @@ class RecoveryPlanTest {
         .hasMessageContaining("member 3 has a higher certificate");
     assertThatThrownBy(() -> checkPlan(plan, Map.of(0, lost)))
         .hasMessageContaining("member 0 does not confirm");
+  }
+
+  /** Bug 1230: its term has begun, and a quorum of trusted disks can vote only with the plan. */
+  @Test
+  void aPlanCanBeRepeatedForAnIgnoredMemberThatReplacesARestartedOne() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, intact, 2, lost));
+    RecoveryReport restarted =
+        new RecoveryReport(new Nonce(5, 6), false, validators.getGenesisCertificate(), true);
+
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, intact, 1, intact, 2, restarted)))
+        .hasMessageContaining("covers no quorum");
+    checkPlan(plan, Map.of(0, intact, 1, intact, 2, restarted, 3, intact));
+  }
+
+  /** Bug 1230. */
+  @Test
+  void aPlanCanBeRepeatedOnceItsFirstBlockIsCertified() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, intact, 2, lost));
+    QuorumCertificate first =
+        cluster.certify(
+            new VoteStatement(
+                validators.getEngine(),
+                View.createFirst(plan.term()),
+                new ProposalRef(7, Hash.ZERO),
+                null));
+
+    checkPlan(
+        plan, Map.of(0, new RecoveryReport(intact.nonce(), true, first, true), 1, intact, 2, lost));
+  }
+
+  @Test
+  void reportsExposeAPlanThatWouldSupersedeATrustedDisk() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, lost, 2, lost));
+    RecoveryReport trusted = new RecoveryReport(new Nonce(5, 6), true, intact.highest(), true);
+
+    assertThatThrownBy(
+            () ->
+                new RecoveryPlanner(epoch, Map.of(0, intact, 1, trusted, 2, lost))
+                    .checkLostReplicas(plan))
+        .hasMessageContaining("member 1 has a trusted disk");
+  }
+
+  @Test
+  void namedProcessesSurviveTheEncodingsOfAPlanAndABoundary() {
+    List<NamedProcess> processes = List.of(new NamedProcess(1001, new Nonce(5, 6)));
+    RecoveryPlan plan =
+        draftPlan(Map.of(0, lost, 1, lost, 2, lost)).withPromotedProcesses(processes);
+    Checkpoint boundary =
+        new Checkpoint(
+            0,
+            1,
+            0,
+            0,
+            Hash.ZERO,
+            0,
+            Hash.ZERO,
+            new NextEpoch(Hash.ZERO, List.of(2), null, processes));
+
+    assertThat(Decoder.decodeAll(plan.toBytes(), RecoveryPlan::decode)).isEqualTo(plan);
+    assertThat(Decoder.decodeAll(boundary.toBytes(), Checkpoint::decode)).isEqualTo(boundary);
   }
 
   /** Bug 333. */

@@ -155,6 +155,10 @@ public final class PlanBaseDownload {
         answer.certificate() == null
             ? List.of()
             : new CommitVerifier(epochs).verifyBlocks(current.source, answer, current.epoch);
+    if (!blocks.isEmpty() && !blocks.getFirst().getParent().equals(base.getRef())) {
+      failTransfer();
+      return;
+    }
     Proposal parent = base;
     for (Proposal block : blocks) {
       current.downloads.add(

@@ -5,9 +5,13 @@ import io.grpc.Status;
 import io.grpc.StatusException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -22,15 +26,20 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
   RecoverResponse answerRequest(RecoverRequest request, ReadScheduler.Scope scope)
       throws InterruptedException, StatusException {
     try {
+      RecoverResponse.Builder response = RecoverResponse.newBuilder();
       if (!request.getCertificate().isEmpty()) {
-        admitPlan(
-            WireBytes.decodeField(request.getCertificate(), RecoveryCertificate::decode),
-            request.getBoundariesList(),
-            scope);
+        RecoveryCertificate certificate =
+            WireBytes.decodeField(request.getCertificate(), RecoveryCertificate::decode);
+        EpochChain known = verifyPlan(certificate, request.getBoundariesList(), scope);
+        if (known != null && request.getIsDryRun()) {
+          response.setLacksNextKeys(
+              scope.readStore(() -> lacksNextKeys(certificate.statement(), known)));
+        } else if (known != null) {
+          admitPlan(certificate, known);
+        }
       }
       RecoveryReport report = replica.createRecoveryReport().get();
-      RecoverResponse.Builder response =
-          RecoverResponse.newBuilder().setReport(WireBytes.encodeField(report));
+      response.setReport(WireBytes.encodeField(report));
       if (report.lastCommit() != null) {
         response.setLastCommit(WireBytes.encodeField(report.lastCommit()));
       }
@@ -47,17 +56,18 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
     }
   }
 
-  private void admitPlan(
+  /** Returns a chain that has the epoch of a valid plan, or null if the plan is outdated. */
+  private @Nullable EpochChain verifyPlan(
       RecoveryCertificate certificate, List<ByteString> boundaries, ReadScheduler.Scope scope)
       throws InterruptedException, StatusException {
     RecoveryPlan plan = certificate.statement();
     long number = plan.engine().epoch();
     EpochChain known = epochs.copy();
-    long latestNumber = known.getLatestEpoch().getNumber();
+
     // The plan's first commit may have ended its epoch. The report then shows the caller the
     // result.
     if (plan.isOutdated(known, replica.getStatus().epoch())) {
-      return;
+      return null;
     }
     var _ = scope.readStore(() -> tryAddBoundaries(known, boundaries, number));
     Epoch epoch = known.getEpoch(Math.min(number, known.getLatestEpoch().getNumber()));
@@ -67,10 +77,28 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
               "no quorum of epoch " + epoch.getNumber() + " has signed the recovery plan")
           .asException();
     }
-    if (number > latestNumber) {
+    return known;
+  }
+
+  private void admitPlan(RecoveryCertificate certificate, EpochChain known) {
+    long number = certificate.statement().engine().epoch();
+    if (number > epochs.getLatestEpoch().getNumber()) {
       epochs.addVerifiedBoundaries(known.getBoundaries(number));
     }
     replica.submitRecoveryPlan(certificate);
+  }
+
+  /** The keys of a site that has moved to another address are on that host. */
+  private boolean lacksNextKeys(RecoveryPlan plan, EpochChain known) {
+    Keyring keys = replica.getIdentity().keys();
+    Configuration current = known.getEpoch(plan.engine().epoch()).getConfiguration();
+    Configuration next = current.applyChange(plan.carried(), 0);
+    int node = keys.getNodeId(next);
+    Member site = current.findSite(keys.getSiteId());
+    return site != null
+        && next.isVoter(node)
+        && next.getMember(node).peerAddress().equals(site.peerAddress())
+        && !keys.hasKeys(next.getMember(node));
   }
 
   /** Extends {@code chain} up to {@code planEpoch}, and returns false at an invalid boundary. */

@@ -13,18 +13,18 @@ import org.zinnia.tierlog.protocol.cluster.Configuration;
 final class Preconnector {
   private static final List<TrafficClass> TRAFFIC_CLASSES = List.of(TrafficClass.values());
 
-  private final int self;
+  private final int siteId;
   private final BiFunction<Integer, TrafficClass, PeerLink> linkFinder;
   private int linkIndex = -1;
 
-  Preconnector(int self, BiFunction<Integer, TrafficClass, PeerLink> linkFinder) {
-    this.self = self;
+  Preconnector(int siteId, BiFunction<Integer, TrafficClass, PeerLink> linkFinder) {
+    this.siteId = siteId;
     this.linkFinder = linkFinder;
   }
 
   void openNextLink(Configuration configuration) {
     List<Integer> members = configuration.listActiveMembers();
-    int ownIndex = members.indexOf(self);
+    int ownIndex = members.indexOf(configuration.getNodeId(siteId));
     if (ownIndex < 0) {
       return;
     }
