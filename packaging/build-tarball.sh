@@ -6,8 +6,10 @@ shopt -s inherit_errexit
 # The ahead-of-time cache is valid only for the order in which bin/tierlog lists the jars.
 export LC_ALL=C
 
-# All of Java SE, the JDK modules that the jars use, and jcmd for diagnosis.
-readonly MODULES=java.se,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.zipfs,jdk.jcmd
+# All of Java SE with its charsets, the JDK modules that the jars use, and jcmd for diagnosis.
+readonly MODULES=java.se,jdk.charsets,jdk.httpserver,jdk.jfr,jdk.management,jdk.net,jdk.unsupported,jdk.zipfs,jdk.jcmd
+# With these, ExtendedCharsets replays protocol version 4 as the tarball of 0.4.0 executed it.
+readonly RUNTIME_OPTIONS="-Dtierlog.tarball=true --add-opens=java.base/java.nio.charset=ALL-UNNAMED --add-exports=java.base/jdk.internal.module=ALL-UNNAMED"
 
 jdk_home=$1 package_name=$2 lib_directory=$3 output_directory=$4
 root_directory=$(dirname "$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")")
@@ -49,7 +51,7 @@ done
 
 echo "tierlog: linking the Java runtime" >&2
 "$jdk_home/bin/jlink" --add-modules "$MODULES" --no-header-files --no-man-pages \
-  --generate-cds-archive --output "$home_directory/runtime" >&2
+  --add-options="$RUNTIME_OPTIONS" --generate-cds-archive --output "$home_directory/runtime" >&2
 
 # The native libraries in the jars need these. The runtime's launcher searches its lib/ first.
 for library in libstdc++.so.6 libgcc_s.so.1; do

@@ -66,13 +66,14 @@ public final class ApplicationJar {
   public static ApplicationJar readProposedFile(Path file) throws IOException {
     ApplicationJar jar = readFile(file);
     for (var entry : new TreeMap<>(jar.readEntries(ProtocolVersion.LATEST)).entrySet()) {
-      if (entry.getKey().endsWith(".class") && !entry.getKey().startsWith("META-INF/")) {
-        try {
+      try {
+        RuntimeDataScanner.checkStylesheets(entry.getValue());
+        if (entry.getKey().endsWith(".class") && !entry.getKey().startsWith("META-INF/")) {
           RuntimeDataScanner.checkClass(entry.getValue());
-        } catch (IllegalArgumentException e) {
-          throw new IllegalArgumentException(
-              "application jar %s: %s: %s".formatted(file, entry.getKey(), e.getMessage()), e);
         }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "application jar %s: %s: %s".formatted(file, entry.getKey(), e.getMessage()), e);
       }
     }
     return jar;
@@ -103,6 +104,11 @@ public final class ApplicationJar {
           file,
           classNames.size(),
           SERVICE_ENTRY);
+      if (protocolVersion >= ProtocolVersion.JAR_ENVIRONMENT) {
+        ExtendedCharsets.checkAvailable();
+      } else {
+        ExtendedCharsets.installFilter();
+      }
       return new ContextLoaderFactory(
           new JarClassLoader(entries, protocolVersion), classNames.getFirst());
     } catch (IOException | ReflectiveOperationException | ClassCastException | LinkageError e) {

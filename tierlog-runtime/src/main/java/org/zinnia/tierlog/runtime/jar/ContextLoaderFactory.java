@@ -21,6 +21,7 @@ final class ContextLoaderFactory implements ApplicationFactory {
       Thread thread = Thread.currentThread();
       Scope scope = new Scope(thread, thread.getContextClassLoader());
       thread.setContextClassLoader(loader);
+      ExtendedCharsets.evictHiddenCharsets();
       return scope;
     }
 

@@ -63,12 +63,20 @@ final class JarClassLoader extends ClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (hasFixedEnvironment && name.equals(PortableLocales.class.getName())) {
+      return PortableLocales.class;
+    }
     if (name.startsWith(INTERFACE_PREFIX)) {
       return Application.class.getClassLoader().loadClass(name);
     }
     byte[] content = entries.get(name.replace('.', '/') + ".class");
     if (content == null) {
       throw new ClassNotFoundException(name);
+    }
+    try {
+      content = hasFixedEnvironment ? LocaleRewriter.rewriteClass(content) : content;
+    } catch (IllegalArgumentException e) {
+      throw new LinkageError("the jar's class " + name + " is invalid", e);
     }
     return defineClass(name, content, 0, content.length);
   }

@@ -13,6 +13,7 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
 import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,8 +22,8 @@ import java.util.regex.Pattern;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
- * Finds the use of locales and charsets that only some Java runtimes have. The tarball's lacks
- * them, and a JDK's locale data change with its version.
+ * Finds the use of locales and charsets that only some Java runtimes have under protocol version 4.
+ * From version 5 on, such a locale fails on every runtime, and {@link ExtendedCharsets} are on all.
  */
 public final class RuntimeDataScanner {
   /** {@code isConstant} is false if the code computes the name, which may be a portable one. */
@@ -51,7 +52,19 @@ public final class RuntimeDataScanner {
                       + "\\.<init>\\(L[^;]+;Z?)Ljava/lang/String;\\).*"),
               RuntimeDataScanner::isStandardCharset));
 
+  /** The JDK's XSLT processor creates the locale of such an element itself. */
+  private static final Pattern LOCALIZED_SORT =
+      Pattern.compile(
+          "<(\\w{1,64}:)?sort\\s[^<]{0,1024}?(?<![\\w:-])lang\\s*=\\s*[\"'](?!en(-US)?[\"'])");
+
   private RuntimeDataScanner() {}
+
+  /** Throws {@link IllegalArgumentException} if a stylesheet in a jar's entry sorts by a locale. */
+  static void checkStylesheets(byte[] entry) {
+    Checks.checkArgument(
+        !LOCALIZED_SORT.matcher(new String(entry, StandardCharsets.ISO_8859_1)).find(),
+        "a stylesheet sorts by a lang attribute, whose locale not every Java runtime has, so replicas could compute different outcomes");
+  }
 
   private static boolean isStandardCharset(String name) {
     // The fallback is returned for an unknown name.

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.runtime.jar;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UnsupportedEncodingException;
@@ -13,6 +14,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.NumberFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
@@ -72,15 +75,18 @@ class JarEnvironmentTest {
     return file;
   }
 
+  private static ApplicationRuntime startRuntime(ApplicationJar jar, int protocolVersion) {
+    return new ApplicationRuntime(
+        jar.loadFactory(protocolVersion),
+        new ApplicationConfiguration(
+            List.of(new MemberInfo("bank", true, List.of(), Map.of())), Map.of()),
+        StateSnapshot.EMPTY,
+        (_, _) -> {});
+  }
+
   private int runProbe(int protocolVersion, String instruction) throws IOException {
-    ApplicationRuntime runtime =
-        new ApplicationRuntime(
-            ApplicationJar.readFile(writeJar(LoaderProbe.class)).loadFactory(protocolVersion),
-            new ApplicationConfiguration(
-                List.of(new MemberInfo("bank", true, List.of(), Map.of())), Map.of()),
-            StateSnapshot.EMPTY,
-            (_, _) -> {});
-    return runtime.executeRun(0, 0, List.of(Bytes.encodeUtf8(instruction)))[0];
+    return startRuntime(ApplicationJar.readFile(writeJar(LoaderProbe.class)), protocolVersion)
+        .executeRun(0, 0, List.of(Bytes.encodeUtf8(instruction)))[0];
   }
 
   /** Bug 1004. Version 4 is frozen, so its history must still find none of these. */
@@ -144,10 +150,16 @@ class JarEnvironmentTest {
   }
 
   private static List<String> readTarballModules() throws IOException {
+    return List.of(readTarballConstant("MODULES").split(",", -1));
+  }
+
+  private static String readTarballConstant(String name) throws IOException {
+    String prefix = "readonly " + name + "=";
     return Files.readAllLines(Path.of("../packaging/build-tarball.sh")).stream()
-        .filter(line -> line.startsWith("readonly MODULES="))
-        .flatMap(line -> List.of(line.split("[=,]", -1)).stream())
-        .toList();
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(prefix.length()).replace("\"", ""))
+        .findFirst()
+        .orElseThrow();
   }
 
   static final class LocaleField {
@@ -224,12 +236,110 @@ class JarEnvironmentTest {
         .contains("computed name");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"of", "tag", "new", "builder", "reference", "constructor", "field"})
+  void onlyPortableLocalesCanBeCreatedFromVersion5On(String source) throws IOException {
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, "locale-" + source + " en"))
+        .isEqualTo(FOUND);
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, "locale-" + source + " de"))
+        .isEqualTo((byte) OutcomeCode.APPLICATION_ERROR.code());
+    assertThat(runProbe(ProtocolVersion.APPLICATIONS, "locale-" + source + " de")).isEqualTo(FOUND);
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Bug 1004: a charset that an instruction names exists on only some runtimes",
-      withExceptions = AssertionError.class)
-  void aCharsetThatAnInstructionNamesIsTheSameOnTheTarball() throws IOException {
-    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, "charset IBM1141"))
-        .isEqualTo(readTarballModules().contains("jdk.charsets") ? FOUND : ABSENT);
+  void onlyPortableLocalesAreListedFromVersion5On() throws IOException {
+    assertThat(runProbe(ProtocolVersion.JAR_ENVIRONMENT, "locale-count 3")).isEqualTo(FOUND);
+    assertThat(runProbe(ProtocolVersion.APPLICATIONS, "locale-count 3")).isEqualTo(ABSENT);
+  }
+
+  @Test
+  void stylesheetThatSortsByALocaleIsRefused() {
+    RuntimeDataScanner.checkStylesheets(Bytes.encodeUtf8("<xsl:sort lang='en'/>").toArray());
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () ->
+                RuntimeDataScanner.checkStylesheets(
+                    Bytes.encodeUtf8("<xsl:sort select='a'\n lang=\"{$l}\"/>").toArray()));
+  }
+
+  /** Prints the outcome of each argument {@code VERSION KIND NAME}, with one jar for a version. */
+  static final class ProbeProcess {
+    private ProbeProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      ApplicationJar jar = ApplicationJar.readFile(Path.of(arguments[0]));
+      Map<Integer, ApplicationRuntime> runtimes = new HashMap<>();
+      for (String step : List.of(arguments).subList(1, arguments.length)) {
+        ApplicationRuntime runtime =
+            runtimes.computeIfAbsent(
+                Integer.parseInt(step.substring(0, 1)), version -> startRuntime(jar, version));
+        byte code = runtime.executeRun(0, 0, List.of(Bytes.encodeUtf8(step.substring(2))))[0];
+        System.out.println(step + ": " + code);
+      }
+    }
+  }
+
+  private List<String> runProcess(List<String> options, List<String> steps)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(options);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(ProbeProcess.class.getName(), writeJar(LoaderProbe.class).toString()));
+    command.addAll(steps);
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    try (BufferedReader output = process.inputReader()) {
+      List<String> lines = output.lines().toList();
+      process.waitFor();
+      return lines;
+    }
+  }
+
+  private static List<String> readTarballOptions() throws IOException {
+    List<String> options = new ArrayList<>();
+    options.add("--limit-modules=" + String.join(",", readTarballModules()));
+    options.addAll(List.of(readTarballConstant("RUNTIME_OPTIONS").split(" ", -1)));
+    return options;
+  }
+
+  /** The JDK caches look-ups, so the versions alternate in one process, as during a backfill. */
+  @ParameterizedTest
+  @ValueSource(strings = {"4545", "5454"})
+  void tarballEqualsAWholeJdkUnderVersion5AndItsPreviousReleaseUnderVersion4(String versions)
+      throws IOException, InterruptedException {
+    List<String> steps = new ArrayList<>();
+    for (String probe :
+        List.of(
+            "charset IBM1141",
+            "xml-input ISO-2022-KR",
+            "xml-output x-IBM874",
+            "xml-output x-MacThai",
+            "xml-output ISO-2022-JP",
+            "xml-output EBCDIC-CP-US")) {
+      versions.chars().forEach(version -> steps.add((char) version + " " + probe));
+    }
+    List<String> jdk = runProcess(List.of(), steps);
+    List<String> previous =
+        runProcess(
+            List.of("--limit-modules=java.se"),
+            steps.stream().filter(step -> step.startsWith("4")).toList());
+
+    List<String> tarball = runProcess(readTarballOptions(), steps);
+
+    assertThat(jdk).contains("4 xml-input ISO-2022-KR: " + FOUND, "5 charset IBM1141: " + FOUND);
+    assertThat(previous).contains("4 xml-input ISO-2022-KR: " + ABSENT);
+    assertThat(tarball)
+        .filteredOn(line -> line.startsWith("5"))
+        .isEqualTo(jdk.stream().filter(line -> line.startsWith("5")).toList());
+    assertThat(tarball)
+        .filteredOn(line -> line.startsWith("4"))
+        .isEqualTo(previous.stream().filter(line -> line.startsWith("4")).toList());
+  }
+
+  @Test
+  void runtimeWithoutTheCharsetsLoadsNoJarUnderVersion5() throws IOException, InterruptedException {
+    assertThat(runProcess(List.of("--limit-modules=java.se"), List.of("5 charset IBM1141")))
+        .anyMatch(line -> line.contains("lacks the module jdk.charsets"));
   }
 }
