@@ -170,6 +170,9 @@ final class GovernanceProposeCommand implements Callable<Integer> {
             loadSchema(current, cluster.resolveApplications()), loadSchema(next, loader));
       }
     }
+    if (nextVersion != current.version() && jar == null) {
+      checkPinnedJar(current.applyProposal(proposal));
+    }
     ProposalFile content =
         new ProposalFile(
             epoch.getClusterId(),
@@ -184,6 +187,16 @@ final class GovernanceProposeCommand implements Callable<Integer> {
     ProposalFile.FORMAT.write(proposalFile, content);
     output.printResult(summary, summary::formatText);
     return ExitCodes.SUCCESS;
+  }
+
+  /** A protocol version can change what a jar sees, so it is checked like a new one. */
+  private void checkPinnedJar(Configuration next) throws IOException {
+    Hash jarSha256 = next.application().jarSha256();
+    if (jarSha256 != null) {
+      ApplicationJar jar =
+          ApplicationJar.readProposedFile(cluster.resolveApplications().findJar(jarSha256));
+      var _ = loadSchema(next, (_, version) -> jar.loadFactory(version));
+    }
   }
 
   private @Nullable ApplicationSpec createApplication(

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.execution;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,7 +16,6 @@ import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -130,7 +130,8 @@ public final class BlockExecutor {
       resumeFromSnapshot();
       eventWriter = store.getEventStore().openWriter(executedHeight);
     }
-    if (executedHeight >= log.getContiguousHeight(executedHeight)) {
+    if (executedHeight >= log.getContiguousHeight(executedHeight)
+        || runner.isDeferred(executedHeight + 1)) {
       return false;
     }
     CommittedBlock block = log.readBlock(executedHeight + 1);
@@ -139,14 +140,21 @@ public final class BlockExecutor {
       // The block was committed after the caller's check of isObsolete.
       return false;
     }
+    // Hashing a jar's rows can exhaust the heap too, so the runner covers the snapshot.
+    List<ExecutionSnapshot> dueSnapshots = new ArrayList<>(1);
+    Runnable task =
+        () -> {
+          executeInstructions(block);
+          if (state.isSummaryDue(block.getHeight())) {
+            dueSnapshots.add(state.createSnapshot(block.proposal().getRef()));
+          }
+        };
     (state.mayRunJar(block.getCheckpoint()) ? runner : BlockRunner.DIRECT)
-        .runBlock(block.getHeight(), () -> executeInstructions(block), this::isObsolete);
+        .runBlock(block.getHeight(), task, this::isObsolete);
     executedHeight = block.getHeight();
     storeOutcomes(block.getCheckpoint().executedHeight());
     store.recordExecutedHeight(executedHeight);
-    if (state.isSummaryDue(executedHeight)) {
-      storeIfSpanEnds(publishSnapshot(block.proposal().getRef()));
-    }
+    dueSnapshots.forEach(snapshot -> storeIfSpanEnds(publishSnapshot(snapshot)));
     applyCertification(block);
     return true;
   }
@@ -261,8 +269,7 @@ public final class BlockExecutor {
     return batchBuffer;
   }
 
-  private ExecutionSnapshot publishSnapshot(ProposalRef block) {
-    ExecutionSnapshot snapshot = state.createSnapshot(block);
+  private ExecutionSnapshot publishSnapshot(ExecutionSnapshot snapshot) {
     uncertifiedStates.addSnapshot(snapshot);
     summaryListener.accept(snapshot.summary());
     return snapshot;
@@ -367,7 +374,7 @@ public final class BlockExecutor {
             height, log.getBoundaries().stream().map(OrderCertificate::checkpoint).toList()));
     executedHeight = height;
     storedHeight = executedHeight;
-    ExecutionSnapshot restored = publishSnapshot(header.summary().block());
+    ExecutionSnapshot restored = publishSnapshot(state.createSnapshot(header.summary().block()));
     resumeState = restored;
     store
         .getEventStore()

@@ -7,6 +7,11 @@ public interface BlockRunner {
   /** Runs each task on the caller's thread. */
   BlockRunner DIRECT = (_, task, _) -> task.run();
 
+  /** Returns whether the block must wait for a later commit. */
+  default boolean isDeferred(long height) {
+    return false;
+  }
+
   /**
    * Runs {@code task}, which writes nothing to a store, so that it can be abandoned at any point.
    *
