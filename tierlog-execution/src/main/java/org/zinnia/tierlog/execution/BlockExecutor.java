@@ -130,14 +130,17 @@ public final class BlockExecutor {
       resumeFromSnapshot();
       eventWriter = store.getEventStore().openWriter(executedHeight);
     }
-    if (executedHeight >= log.getContiguousHeight(executedHeight)
-        || runner.isDeferred(executedHeight + 1)) {
+    if (executedHeight >= log.getContiguousHeight(executedHeight)) {
       return false;
     }
     CommittedBlock block = log.readBlock(executedHeight + 1);
     RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(block.getCheckpoint());
     if (upgrade != null && !upgrades.contains(upgrade)) {
       // The block was committed after the caller's check of isObsolete.
+      return false;
+    }
+    BlockRunner blockRunner = state.mayRunJar(block.getCheckpoint()) ? runner : BlockRunner.DIRECT;
+    if (blockRunner.isDeferred(block.getHeight())) {
       return false;
     }
     // Hashing a jar's rows can exhaust the heap too, so the runner covers the snapshot.
@@ -149,8 +152,7 @@ public final class BlockExecutor {
             dueSnapshots.add(state.createSnapshot(block.proposal().getRef()));
           }
         };
-    (state.mayRunJar(block.getCheckpoint()) ? runner : BlockRunner.DIRECT)
-        .runBlock(block.getHeight(), task, this::isObsolete);
+    blockRunner.runBlock(block.getHeight(), task, this::isObsolete);
     executedHeight = block.getHeight();
     storeOutcomes(block.getCheckpoint().executedHeight());
     store.recordExecutedHeight(executedHeight);

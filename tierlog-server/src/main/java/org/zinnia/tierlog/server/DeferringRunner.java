@@ -1,18 +1,18 @@
 package org.zinnia.tierlog.server;
 
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.zinnia.tierlog.core.port.LogStore;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.execution.BlockRunner;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
-import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
+import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
- * Defers the blocks of a retroactive upgrade until its record is committed. A replica that catches
- * up learns the boundaries first, and would otherwise run the faulty jar on those blocks.
+ * Defers a block that the replica has fetched while it catches up, until its execution is certified.
+ * A retroactive upgrade that the replica has yet to commit may have replaced the block's jar.
+ *
+ * @param startHeight the committed height at the start of the process
  */
-record DeferringRunner(BlockRunner delegate, EpochChain epochs, LogStore log)
+record DeferringRunner(BlockRunner delegate, long startHeight, Supplier<ReplicaStatus> statuses)
     implements BlockRunner {
   @Override
   public void runBlock(long height, Runnable task, BooleanSupplier isObsolete) {
@@ -21,13 +21,8 @@ record DeferringRunner(BlockRunner delegate, EpochChain epochs, LogStore log)
 
   @Override
   public boolean isDeferred(long height) {
-    long committedHeight = log.getCommittedHeight();
-    EpochChain known = epochs.copy();
-    List<OrderCertificate> uncommitted =
-        known.getBoundaries(known.getLatestEpoch().getNumber()).reversed().stream()
-            .takeWhile(boundary -> boundary.checkpoint().height() > committedHeight)
-            .toList();
-    return RetroactiveUpgrade.findApplication(RetroactiveUpgrade.listUpgrades(uncommitted), height)
-        != null;
+    ReplicaStatus status = statuses.get();
+    return status.lifecycle() == ReplicaLifecycle.SYNCING
+        && height > Math.max(startHeight, status.checkpoint().executedHeight());
   }
 }

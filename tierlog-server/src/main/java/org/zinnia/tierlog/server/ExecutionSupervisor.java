@@ -67,7 +67,7 @@ final class ExecutionSupervisor implements AutoCloseable {
             store,
             () -> new SettlementLedger(genesis, jars),
             summary -> protocol.queueEvent(replica -> replica.onExecuted(summary)),
-            new DeferringRunner(guard, epochs, store));
+            new DeferringRunner(guard, store.getCommittedHeight(), protocol::getStatus));
     updateInstalledJars();
   }
 
