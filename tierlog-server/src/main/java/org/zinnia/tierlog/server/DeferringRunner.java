@@ -7,8 +7,9 @@ import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 
 /**
- * Defers a block that the replica has fetched while it catches up, until its execution is certified.
- * A retroactive upgrade that the replica has yet to commit may have replaced the block's jar.
+ * Defers a block that the replica has fetched while it catches up, until its execution is
+ * certified. A retroactive upgrade that the replica has yet to commit may have replaced the block's
+ * jar.
  *
  * @param startHeight the committed height at the start of the process
  */

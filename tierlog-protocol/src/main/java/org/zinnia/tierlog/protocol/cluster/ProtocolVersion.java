@@ -60,7 +60,8 @@ public final class ProtocolVersion {
   public static final int RESERVATION_TERMS = 5;
 
   /**
-   * From this version on, a jar finds its own resources and services, and a fixed set of modules.
+   * From this version on, a jar finds its own resources and services, and a fixed set of modules,
+   * locales and charsets.
    */
   public static final int JAR_ENVIRONMENT = 5;
 
