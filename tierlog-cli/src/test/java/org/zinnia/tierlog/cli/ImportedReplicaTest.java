@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -40,9 +39,6 @@ class ImportedReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1222: execution waits for the archive, and no snapshot is fetched",
-      withExceptions = AssertionError.class)
   void executesAndVotesWhileItsArchiveIsUnmounted() throws Exception {
     try (GovernanceCluster cluster = new GovernanceCluster(directory)) {
       ReplicaConfig config = importLog(cluster);

@@ -23,6 +23,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.replica.sync.Backfill;
+import org.zinnia.tierlog.replica.sync.CommitPause;
 import org.zinnia.tierlog.replica.sync.FeedFollower;
 import org.zinnia.tierlog.replica.sync.FeedServer;
 import org.zinnia.tierlog.replica.sync.HistoryServer;
@@ -41,6 +42,7 @@ final class HistorySync {
   private final ReplicaStore store;
   private final HistoryServer history;
   private final SnapshotFetcher snapshotFetcher;
+  private final CommitPause commitPause;
   private final Backfill backfill;
   private final FeedServer feed;
   private final FeedFollower follower;
@@ -83,6 +85,7 @@ final class HistorySync {
             services.misbehavior(),
             states,
             options);
+    this.commitPause = new CommitPause(clock, states, snapshotFetcher, options);
     this.backfill =
         new Backfill(
             clock,
@@ -159,6 +162,15 @@ final class HistorySync {
     feed.poll();
   }
 
+  boolean isCommitPaused() {
+    return commitPause.isPaused();
+  }
+
+  void onSnapshotInstalled() {
+    commitPause.resumeCommits();
+    backfill.onSnapshotInstalled();
+  }
+
   Backfill getBackfill() {
     return backfill;
   }
@@ -182,6 +194,7 @@ final class HistorySync {
         snapshotFetcher.onLaterEpoch();
       }
     }
+    commitPause.poll(runtime.getEpoch().getParameters(), topLayer);
     if (isLeaseValid) {
       snapshotFetcher.poll(
           runtime.getEpoch(), topLayer.getCommitLag(), topLayer.getCheckpoint().timestampMs());

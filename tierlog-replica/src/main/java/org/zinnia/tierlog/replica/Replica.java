@@ -776,7 +776,7 @@ public final class Replica {
     Configuration previous = getEpoch().getConfiguration();
     resumeFromStore();
     dispatchEarlyMessages(previous);
-    sync.getBackfill().onSnapshotInstalled();
+    sync.onSnapshotInstalled();
     listener.requestExecution();
   }
 
@@ -790,7 +790,9 @@ public final class Replica {
     for (int count = 0; count < MAX_COMMITS_PER_PASS; count++) {
       runtime.getTopLayer().setPlanBaseRequired(terms.getLease().needsPlanBase());
       CommittedBlock block =
-          terms.getLease().mayCommitNextBlock(runtime.getTopLayer()) ? commitNextBlock() : null;
+          !sync.isCommitPaused() && terms.getLease().mayCommitNextBlock(runtime.getTopLayer())
+              ? commitNextBlock()
+              : null;
       if (block == null) {
         return;
       }
