@@ -15,3 +15,6 @@
 No build of version 6 exists, so the fix has not run on real processes.
 
 **Cost.** Up to 16 more calls in each check while a replica waits for an upgrade. Not measured.
+
+**After a review.** That test passed with any certificate accepted. It now also serves one with too few signers and the epoch's genesis certificate, and fails with that change. Its later boundary lists no certificate, since only its votes count.
+`StateReadsTest.aReplicaServesTheVotesOfTheFirstBoundaryApart` checks the field at a real replica.

@@ -10,3 +10,5 @@ since its client key is not listed yet, so payments arrived for a key that no ru
 **Test.** `LostKeyTest.aMoveToAnHsmDoesNotChangeWhichKeyDecrypts`.
 
 **Cost.** Such a member needs two proposals.
+
+**Checked afterwards.** With the earlier condition it fails.

@@ -20,3 +20,5 @@ That tester also saw a table cleared right after a skip. A caller's feed had rai
 **Tests.** `KeyIndexTest.refusesOnlyTheKeysThatBlocksFromBeforeTheRetentionMayHold` and `.paysNewKeysPastALostPaymentAndReadsItOnceItIsRestored` replace the assertion that the gateway waits for ever. Also `.skipsNoRecordThatIsServed`.
 Three tests of that class truncated the log to nothing, which the fingerprint now detects before the case that they test. They keep the first writer's start instead.
 The script that first showed the bug damaged a generation record. Its copy damages a payment, and also checks the retry, a prefixed key and the repair.
+
+**Checked afterwards.** With the search for lost ranges disabled, the three named tests fail.

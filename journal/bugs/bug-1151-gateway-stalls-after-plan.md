@@ -12,3 +12,5 @@ Lowering the client's floor was rejected: programs rely on it, and its streams a
 **Cost.** After any plan, a gateway answers 503 until it has a writer again.
 
 **Test.** `RunningAcrossPlanTest`.
+
+**Checked afterwards.** If a session never ends, it times out.

@@ -7,3 +7,5 @@ Fixed. **Found by** a review of the documented limits. One disk's failure then l
 **Fix.** It exits with 2 if they are equal, unless it has `--allow-shared-disk` or `--lab`. Two partitions or subvolumes of one disk still pass.
 
 **Test.** `GatewayOptionsTest.refusesCheckpointsOnTheDiskOfItsData`.
+
+**Checked afterwards.** Without the check it fails.

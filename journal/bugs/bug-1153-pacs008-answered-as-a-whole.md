@@ -11,3 +11,5 @@ An invalid file that 0.2.0 had settled got 400.
 
 **Tests.** `IsoRetryTest.repeatsTheStatusesOfInvalidFilesThatWereSettledAndWritesNothing` required 400, and now the statuses. `.writesNothingForAnInvalidFileThatRepeatsASettledTransaction`, `.neverTakesAnotherMessageForARetryAfterAKeyRotation`,
 `DatedKeysApiTest` and `RetentionCommandsTest` required 400, 503 or 410 for the file. They now require `PDNG` for the transaction, and still that nothing is written or paid.
+
+**Checked afterwards.** If every invalid file is refused, the two tests of invalid files fail. The cases of `PDNG` were not run without their fix.

@@ -9,3 +9,5 @@ Fixed. **Found by** a review of [bug 280](bug-280-prefix-in-type-name.md), which
 **Cost.** A transaction that declares a prefix is digested twice, which was not measured.
 
 **Test.** `IsoRetryTest.repeatsTheFirstStatusWithAnotherPrefixInAnyValue`.
+
+**Checked afterwards.** Without the second digest it fails.

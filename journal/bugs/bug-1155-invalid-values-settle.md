@@ -15,3 +15,5 @@ An empty text passes too, since one space is valid, and spaces around a value mu
 **Cost.** Such transactions get `FF01`, and their earlier payments `amount_only`. The time was not measured.
 
 **Test.** `IsoValueLimitsTest`. Two tests that needed a large transaction had a long name, and now have supplementary data. One had an invalid IBAN besides its error.
+
+**Checked afterwards.** With the limits disabled, `IsoValueLimitsTest` fails.

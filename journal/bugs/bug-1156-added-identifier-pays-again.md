@@ -12,3 +12,5 @@ Fixed for a file that keeps its `MsgId` and order. **Found by** a review of the 
 **Cost.** On such a log, each file waits for one more commit.
 
 **Test.** `IsoRetryTest.doesNotPayAgainWhatThePreviousVersionSettledWithoutAnIdentifier`.
+
+**Checked afterwards.** Without the look-up it fails.

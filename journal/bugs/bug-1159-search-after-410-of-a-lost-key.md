@@ -20,3 +20,5 @@ None was built. The same race follows a 404, and has the same remedy, so a calle
 
 **Test.** `DatedKeysApiTest.refusesSingleRequestsOverHttp` checks the text for a cutoff, and `WriterRouterTest.doesNotCallAKeyUnusableThatMayOnlyBeLost` that for a gap.
 The tester's script follows the earlier advice. A copy that gives the request an expiry, and waits for it, pays the trade once.
+
+**Checked afterwards.** If every 410 names the cutoff, the test for a gap fails.

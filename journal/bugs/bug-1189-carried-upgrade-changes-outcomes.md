@@ -7,7 +7,10 @@ Fixed; no release had it. **Found by** an independent model tester of the fix of
 **Fix.** A carried upgrade is not retroactive. If its original range includes a kept block, the commands refuse to carry it.
 Carrying the original range would serve that case too, at the price of another field in the boundary and in both verifiers.
 
-**Test.** `CarriedChangesTest.aCarriedUpgradeIsNeverRetroactive`, which failed before the fix. The refusal, and the Node verifier's half, have no test. An upgrade that only `--record` names has no known range, and is not refused.
+**Test.** `CarriedChangesTest.aCarriedUpgradeIsNeverRetroactive`, which failed before the fix. `RetroactiveBackupTest` covers the refusal, and `receipt.test.ts` the Node verifier's half.
+
+**A remainder.** An upgrade that only `--record` named has no known range, and was not refused. The check also compared signatures, and ran before `--boundaries` was read.
+Now a carried retroactive upgrade needs a boundary that shows it to start above the plan's block. That case of `RetroactiveBackupTest` failed before.
 
 **Cost.** A backup from a stop of execution needs `--give-up-changes`, and another upgrade.
 

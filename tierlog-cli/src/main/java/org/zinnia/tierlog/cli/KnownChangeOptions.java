@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryOffers;
 import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.CarriedChanges;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
@@ -91,7 +94,6 @@ final class KnownChangeOptions {
       throws IOException {
     EpochChain known = BoundaryOffers.fetchRetainedBoundaries(kept);
     addBoundaries(known, kept, decodeBoundaries(planBoundaries), "the recovery plan file");
-    checkRetroactiveUpgrades(plan, known);
     List<String> expected =
         describeChanges(collectChanges(kept, known).carried(), kept.getLatestEpoch());
     List<String> actual = describeChanges(plan.listChanges(), kept.getLatestEpoch());
@@ -101,19 +103,31 @@ final class KnownChangeOptions {
         "the recovery plan carries the changes %s, expected %s: pass the proposer's --record and --give-up-changes only if you agree, or have a new plan proposed with your --boundaries and --record",
         actual,
         expected);
+    checkRetroactiveUpgrades(plan, known);
   }
 
   /** A carried upgrade starts after the kept blocks, so it must not have executed one of them. */
   private static void checkRetroactiveUpgrades(RecoveryPlan plan, EpochChain known) {
-    for (OrderCertificate boundary : known.getBoundaries(known.getLatestEpoch().getNumber())) {
-      RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(boundary.checkpoint());
-      Checks.checkArgument(
-          upgrade == null
-              || upgrade.firstHeight() > plan.getHeight()
-              || !plan.listChanges().contains(boundary.checkpoint().getGovernanceRecord()),
-          "the retroactive upgrade at height %d has decided outcomes of blocks that the recovery plan keeps, and cannot be carried. Restore a later backup. To execute those blocks with the replaced application, which may give them other outcomes, drop it with --give-up-changes",
-          boundary.checkpoint().height());
+    for (ConfigurationChange change : plan.listChanges()) {
+      if (change instanceof GovernanceRecord record) {
+        ApplicationSpec application = record.proposal().application();
+        Checks.checkArgument(
+            application == null
+                || !application.retroactive()
+                || startsAbove(known.findGovernanceBoundary(record.proposal()), plan.getHeight()),
+            "the retroactive upgrade of configuration %d may have decided outcomes of blocks that the recovery plan keeps, and cannot be carried. Restore a later backup, or pass --boundaries that show it to start after them. To execute those blocks with the replaced application, which may give them other outcomes, drop it with --give-up-changes",
+            record.proposal().configurationNumber());
+      }
     }
+  }
+
+  /** Only an upgrade's {@code boundary} shows its first block, so null gives false. */
+  private static boolean startsAbove(@Nullable Checkpoint boundary, long height) {
+    if (boundary == null) {
+      return false;
+    }
+    RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(boundary);
+    return upgrade == null || upgrade.firstHeight() > height;
   }
 
   /** A quorum also signs records that are then voided or expire, so the plan's prove nothing. */

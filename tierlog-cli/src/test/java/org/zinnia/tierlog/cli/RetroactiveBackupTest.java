@@ -7,9 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
@@ -22,8 +23,10 @@ class RetroactiveBackupTest {
 
   @TempDir Path directory;
 
-  @Test
-  void anUpgradeThatHasExecutedKeptBlocksIsNotCarried() throws Exception {
+  /** Without its boundary, only {@code --record} names the upgrade, and nothing shows its range. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpgradeThatHasExecutedKeptBlocksIsNotCarried(boolean keepsBoundaries) throws Exception {
     try (GovernanceCluster cluster = new GovernanceCluster(directory)) {
       cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
       stopExecution(cluster);
@@ -40,12 +43,22 @@ class RetroactiveBackupTest {
       for (int member : MEMBERS) {
         FileTrees.deleteTree(cluster.getDataDirectory(member));
         Files.move(directory.resolve("backup-" + member), cluster.getDataDirectory(member));
+        if (!keepsBoundaries) {
+          Files.delete(
+              directory.resolve(
+                  "boundaries-" + member + "-" + cluster.getGenesis().computeClusterId().toHex()));
+        }
         cluster.startReplica(member);
       }
+      String record =
+          keepsBoundaries
+              ? ""
+              : " --record %1$s,%1$s-signature-0,%1$s-signature-1,%1$s-signature-2"
+                  .formatted(directory.resolve("proposal-1"));
 
-      assertThat(proposeAndSign(cluster, "carrying", "").err())
-          .contains("has decided outcomes of blocks that the recovery plan keeps");
-      proposeAndSign(cluster, "dropping", " --give-up-changes 1").assertSuccess();
+      assertThat(proposeAndSign(cluster, "carrying", record).err())
+          .contains("decided outcomes of blocks that the recovery plan keeps");
+      proposeAndSign(cluster, "dropping", record + " --give-up-changes 1").assertSuccess();
     }
   }
 

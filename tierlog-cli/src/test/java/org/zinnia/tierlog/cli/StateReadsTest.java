@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.ManagedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,12 +14,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.AccountStatement;
+import org.zinnia.tierlog.client.BoundaryFetcher;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
+import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.proof.WireBytes;
 
 /** Reads of a state that has changed without an instruction, from real replicas. */
 @Timeout(300)
@@ -128,5 +134,27 @@ class StateReadsTest {
     return CommandResult.runCommand(
         "%s --genesis %s --member 0 --key %s/client.key",
         command, cluster.getGenesisFile(), cluster.getKeyDirectory(0));
+  }
+
+  /** Bug 1109: a build that cannot decode a boundary can still verify its votes. */
+  @Test
+  void aReplicaServesTheVotesOfTheFirstBoundaryApart() {
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
+    client.refreshFloor().join();
+    ManagedChannel channel =
+        BoundaryFetcher.openChannel(
+            cluster.getGenesis().members().get(3).clientAddress(), _ -> true);
+    try {
+      var response =
+          LogGrpc.newBlockingStub(channel).getBoundaries(GetBoundariesRequest.getDefaultInstance());
+
+      assertThat(
+              WireBytes.decodeField(
+                  response.getFirstQuorumCertificate(), QuorumCertificate::decode))
+          .matches(QuorumCertificate::isCommit)
+          .matches(context.getEpochs().getEpoch(0).getValidators()::verifyCertificate);
+    } finally {
+      channel.shutdownNow();
+    }
   }
 }

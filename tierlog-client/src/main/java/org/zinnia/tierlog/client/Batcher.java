@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -48,6 +49,7 @@ final class Batcher {
     final Deque<HeldInstruction> heldInstructions = new ArrayDeque<>();
 
     final StreamEnd end = new StreamEnd();
+    final EmptySequences emptySequences = new EmptySequences();
     long nextSequence;
     int unresolvedBundleCount;
 
@@ -189,7 +191,7 @@ final class Batcher {
         token.id(),
         stream.nextSequence);
     return hasRoom(instruction)
-        ? appendRetry(stream, token, instruction)
+        ? appendCallersRetry(stream, token, instruction)
         : CompletableFuture.failedFuture(new BufferFullException());
   }
 
@@ -206,9 +208,9 @@ final class Batcher {
       RetryToken token = entry.getKey();
       StreamState stream = getStream(token.id());
       while (stream.nextSequence < token.id().sequence()) {
-        fillGap(stream, createNextToken(stream));
+        fillGap(stream, createToken(stream, stream.nextSequence));
       }
-      receipts.put(token, appendRetry(stream, token, entry.getValue()));
+      receipts.put(token, appendCallersRetry(stream, token, entry.getValue()));
     }
     return receipts;
   }
@@ -230,6 +232,10 @@ final class Batcher {
             (_, error) -> {
               if (error instanceof RevokedException) {
                 fillGap(stream, token);
+              } else {
+                synchronized (this) {
+                  stream.emptySequences.addSequence(token.id().sequence());
+                }
               }
             });
   }
@@ -262,6 +268,18 @@ final class Batcher {
               + cluster.getCredentials().member());
     }
     return stream;
+  }
+
+  /** Also repeats the empty instructions beside it, which may be missing for the same reason. */
+  private CompletableFuture<Receipt> appendCallersRetry(
+      StreamState stream, RetryToken token, Bytes instruction) {
+    long sequence = token.id().sequence();
+    LongStream.range(stream.emptySequences.removeRun(sequence, -1), sequence)
+        .forEach(earlier -> fillGap(stream, createToken(stream, earlier)));
+    CompletableFuture<Receipt> receipt = appendRetry(stream, token, instruction);
+    LongStream.rangeClosed(sequence + 1, stream.emptySequences.removeRun(sequence, 1))
+        .forEach(later -> fillGap(stream, createToken(stream, later)));
+    return receipt;
   }
 
   private CompletableFuture<Receipt> appendRetry(
@@ -365,9 +383,9 @@ final class Batcher {
         MAX_BUNDLE_LIMIT_BYTES);
   }
 
-  private RetryToken createNextToken(StreamState stream) {
+  private RetryToken createToken(StreamState stream, long sequence) {
     return new RetryToken(
-        new InstructionId(cluster.getCredentials().member(), stream.number, stream.nextSequence),
+        new InstructionId(cluster.getCredentials().member(), stream.number, sequence),
         writerId,
         getApplicationId());
   }
@@ -375,7 +393,7 @@ final class Batcher {
   private HeldInstruction assignIdentifier(StreamState stream, Bytes instruction) {
     HeldInstruction held =
         new HeldInstruction(
-            createNextToken(stream),
+            createToken(stream, stream.nextSequence),
             cluster.getLatestTerm(),
             IdentifierOrigin.createNow(cluster),
             instruction.copy());

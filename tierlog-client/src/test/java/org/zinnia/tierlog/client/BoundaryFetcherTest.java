@@ -3,10 +3,12 @@ package org.zinnia.tierlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -35,8 +37,18 @@ class BoundaryFetcherTest {
       assertThat(BoundaryFetcher.countBoundaryHolders(epochs))
           .as("answers without a listed certificate or a quorum's votes")
           .isOne();
+      Epoch latest = epochs.getLatestEpoch();
+      for (QuorumCertificate unsigned :
+          List.of(
+              FakeLog.signOrder(latest, cluster.getLog().getLatest().order.checkpoint(), 1)
+                  .certificate(),
+              latest.getValidators().getGenesisCertificate())) {
+        cluster.getReplica(1).firstQuorumCertificate = unsigned;
+        assertThat(BoundaryFetcher.countBoundaryHolders(epochs)).as("with %s", unsigned).isOne();
+      }
+      cluster.getReplica(1).firstQuorumCertificate = null;
 
-      // Only a later boundary can have listed the certificates that they present.
+      // A later boundary could have listed the presented ones, and its votes are the proof.
       cluster.endEpoch();
 
       assertThat(BoundaryFetcher.countBoundaryHolders(epochs)).isGreaterThan(1);

@@ -112,6 +112,8 @@ class DiscardedAnswerTest extends ClientTestBase {
     cluster.resumeLog(backup, 7, FakeCluster.MEMBER_COUNT);
     TierlogClient reader = newClient().setReadTimeoutMs(2000).createStatusClient();
 
+    assertThat(reader.lookUp(receipt.getId()).join()).as("before the boundary").isPresent();
+
     backup.getBoundaries().forEach(context.getEpochs()::addBoundary);
 
     assertThatThrownBy(() -> reader.lookUp(receipt.getId()).join())

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.zinnia.tierlog.client.FakeLog.Snapshot;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.api.FindBlockRequest;
 import org.zinnia.tierlog.protocol.api.FindBlockResponse;
 import org.zinnia.tierlog.protocol.api.FollowRequest;
@@ -148,6 +149,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   /** If set, it is served in place of the boundary of epoch 0. */
   volatile OrderCertificate firstBoundary;
+
+  /** If set, it is served as the certificate of the first requested boundary. */
+  volatile QuorumCertificate firstQuorumCertificate;
 
   volatile FakeLog log;
 
@@ -497,6 +501,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
         .ifPresent(
             first ->
                 response.setFirstQuorumCertificate(WireBytes.encodeField(first.certificate())));
+    if (firstQuorumCertificate != null) {
+      response.setFirstQuorumCertificate(WireBytes.encodeField(firstQuorumCertificate));
+    }
     answerRead(responses, _ -> response.build());
   }
 

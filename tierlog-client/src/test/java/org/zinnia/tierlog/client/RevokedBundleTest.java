@@ -3,6 +3,7 @@ package org.zinnia.tierlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -246,6 +247,43 @@ class RevokedBundleTest extends ClientTestBase {
     var repeated = client.retry(failed.retryToken(), instruction);
     assertThat(saveText(client, "c").getIndex()).isEqualTo(2);
     assertThat(repeated.get().getIndex()).isOne();
+  }
+
+  /** Bug 1268. No caller has a token of the instructions that were closed unsent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRetryAlsoRepeatsTheEmptyInstructionsBesideIt(boolean isKeyRetired) throws Exception {
+    TierlogClient client = connectFifoClient();
+    saveText(client, "kept");
+    FakeLog backup = cluster.copyLog();
+    if (isKeyRetired) {
+      cluster.replaceClientKey(0, FakeCluster.createHash("next key").toBytes());
+    }
+    Bytes instruction = Bytes.encodeUtf8("a");
+    List<Submission> submissions = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      client.prepare(instruction).close();
+      submissions.add(client.submit(instruction));
+    }
+    client.prepare(instruction).close();
+    submissions.forEach(submission -> submission.receipt().exceptionally(_ -> null).join());
+    if (isKeyRetired) {
+      cluster.replaceClientKey(0, FakeCluster.getClientSecret(0));
+    } else {
+      while (client.lookUp(new InstructionId(0, 0, 5)).join().isEmpty()) {
+        Thread.sleep(10);
+      }
+      cluster.resumeLog(backup, TERM, 0);
+      cluster.commitBundle("1:0:0", "a", "b", "c", "d", "e");
+    }
+    client.refreshFloor().join();
+
+    for (Submission submission : submissions) {
+      client.retry(submission.retryToken(), instruction).get(20, TimeUnit.SECONDS);
+    }
+
+    assertThat(client.submit(instruction).receipt().get(20, TimeUnit.SECONDS).getId().sequence())
+        .isEqualTo(6);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -78,13 +79,18 @@ public final class CheckpointDirectory implements CheckpointSource {
   }
 
   /**
-   * Sets aside the files of terms before {@code logTerm} that are above {@code index}. A recovery
-   * plan has reused their indexes, so they would pass for newer than the file of that index.
+   * Sets aside the files above {@code index} that are not a later writer's, and would pass for
+   * newer: those of terms before {@code logTerm}, and those beyond the log's end, which are from
+   * before the cluster was formatted again.
+   *
+   * @param freshLogSize returns a size that covers everything that was ordered before its call
    */
-  void setAsideDiscardedFiles(long logTerm, long index) throws IOException {
+  void setAsideDiscardedFiles(long logTerm, long index, LongSupplier freshLogSize)
+      throws IOException {
     for (long other : listNumbers(SUFFIX)) {
       CheckpointFile file = new CheckpointFile(resolvePath(other, SUFFIX));
-      if (other > index && file.readHeader().logTerm() < logTerm) {
+      if (other > index
+          && (other >= freshLogSize.getAsLong() || file.readHeader().logTerm() < logTerm)) {
         setAside(file);
       }
     }

@@ -79,6 +79,9 @@ public final class KeyCheckpoints {
   private volatile CompletableFuture<Boolean> search = CompletableFuture.completedFuture(false);
   private volatile boolean hasSearchFailed;
 
+  /** A file from before a recovery plan may claim records that the resumed log does not share. */
+  private volatile boolean hasUselessFile;
+
   public KeyCheckpoints(
       ReceiptAccess log, int member, RocksKeyTable table, CheckpointDirectory directory) {
     this.log = log;
@@ -176,13 +179,18 @@ public final class KeyCheckpoints {
           orderRecord.apply(GatewayRecord.encodeCheckpoint(digest, log.estimateTimeMs())).join();
       draft.appendReceipt(log.fetchReceipt(saved.id()).join());
       directory.publishDraft(draft, saved.index());
-      directory.setAsideDiscardedFiles(logTerm, saved.index());
+      directory.setAsideDiscardedFiles(logTerm, saved.index(), this::fetchLogSize);
       LOGGER.log(
           System.Logger.Level.INFO,
           "checkpointed the key table, with its digest at index " + saved.index());
     } finally {
       Files.deleteIfExists(draft.path());
     }
+  }
+
+  private long fetchLogSize() {
+    log.refreshFloor().join();
+    return log.getLogSize();
   }
 
   /**
@@ -203,11 +211,11 @@ public final class KeyCheckpoints {
         return true;
       }
       List<IOException> failures = new ArrayList<>();
-      if (tryRestoreOwnFile(isUseful, missingId, failures)) {
+      if (tryRestoreOwnFile(isUseful, failures)) {
         return true;
       }
       directory.copyFrom(writer);
-      boolean isRestored = tryRestoreOwnFile(isUseful, missingId, failures);
+      boolean isRestored = tryRestoreOwnFile(isUseful, failures);
       if (!isRestored && !failures.isEmpty()) {
         // The unreadable file may have the record, so it must not be skipped.
         throw failures.getFirst();
@@ -219,12 +227,16 @@ public final class KeyCheckpoints {
   }
 
   /**
-   * Returns whether signed keys or a checkpoint have supplied records of {@code gap}. A directory
-   * that fails or hangs supplies none.
+   * Returns whether signed keys, the previous table or a checkpoint have supplied records of {@code
+   * gap}. A directory that fails or hangs supplies none.
    */
   boolean tryReduceGap(KeyGap gap, CheckpointSource writer) {
-    if (prunedKeys.tryReduceGap()) {
-      return true;
+    try {
+      if (prunedKeys.tryReduceGap() || prunedKeys.tryRestorePreviousTable(gap::isReducedBy)) {
+        return true;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the previous key table: " + e, e);
     }
     if (!search.isDone()) {
       return false;
@@ -234,9 +246,10 @@ public final class KeyCheckpoints {
             () -> searchFile(gap::isReducedBy, writer),
             task -> Thread.ofPlatform().name("gateway-checkpoint-search").daemon().start(task));
     try {
-      boolean isReduced =
-          Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(search, SEARCH_TIMEOUT))
-              && tryRestoreOwnFile(gap::isReducedBy, null, new ArrayList<>());
+      boolean isClaimed =
+          Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(search, SEARCH_TIMEOUT));
+      boolean isReduced = isClaimed && tryRestoreOwnFile(gap::isReducedBy, new ArrayList<>());
+      hasUselessFile = isClaimed && !isReduced;
       hasSearchFailed = false;
       return isReduced;
     } catch (ExecutionException | TimeoutException | IOException e) {
@@ -252,7 +265,7 @@ public final class KeyCheckpoints {
   /** Returns whether a file claims what {@code isUseful} accepts, after copying the writer's. */
   private boolean searchFile(Predicate<TableSummary> isUseful, CheckpointSource writer) {
     try {
-      if (!hasFileThatClaims(isUseful)) {
+      if (hasUselessFile || !hasFileThatClaims(isUseful)) {
         directory.copyFrom(writer);
       }
       return hasFileThatClaims(isUseful);
@@ -277,18 +290,14 @@ public final class KeyCheckpoints {
   /**
    * Adds the keys of a checkpoint that {@code isUseful} accepts to the table.
    *
-   * @param missingId the record for which a checkpoint from before a recovery plan may be used
    * @param failures takes the error of each unreadable file
    */
-  private boolean tryRestoreOwnFile(
-      Predicate<TableSummary> isUseful,
-      @Nullable InstructionId missingId,
-      List<IOException> failures)
+  private boolean tryRestoreOwnFile(Predicate<TableSummary> isUseful, List<IOException> failures)
       throws IOException {
     for (CheckpointFile file : directory.listFiles()) {
       try {
         TableSummary coverage = findVerifiedCoverage(file, isUseful);
-        if (coverage != null && tryMergeFile(file, coverage, missingId)) {
+        if (coverage != null && tryMergeFile(file, coverage, isUseful)) {
           LOGGER.log(System.Logger.Level.INFO, "restored the keys of " + file.path());
           return true;
         }
@@ -301,12 +310,12 @@ public final class KeyCheckpoints {
   }
 
   private boolean tryMergeFile(
-      CheckpointFile file, TableSummary coverage, @Nullable InstructionId missingId)
+      CheckpointFile file, TableSummary coverage, Predicate<TableSummary> isUseful)
       throws IOException {
     Bytes digest = readOrderedDigest(file);
     RocksKeyTable.RowSource rows = consumer -> file.readRows(consumer).equals(digest);
     if (coverage.anchor().orElseThrow().isDiscardedIn(log)) {
-      return missingId != null && prunedKeys.tryRestoreTruncatedTable(missingId, coverage, rows);
+      return prunedKeys.tryRestoreTruncatedTable(isUseful, coverage, rows);
     }
     table.mergeRows(coverage, rows);
     return true;

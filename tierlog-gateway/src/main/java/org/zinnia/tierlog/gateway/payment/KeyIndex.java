@@ -155,13 +155,15 @@ public final class KeyIndex {
           lostRanges.readServedRecords(gap, createRecovery(Map.of())::storeSkippedRecords);
           continue;
         }
-        if (gap == null || checkpoints.isEmpty()) {
-          return;
+        if (gap != null && checkpoints.isPresent()) {
+          table.setGap(gap.applyFirstVersion(checkpoints.get().getFirstProtocolVersion()));
+          if (checkpoints.get().tryReduceGap(gap, writer)) {
+            continue;
+          }
         }
-        table.setGap(gap.applyFirstVersion(checkpoints.get().getFirstProtocolVersion()));
-        if (!checkpoints.get().tryReduceGap(gap, writer)) {
-          return;
-        }
+        // They may have had the keys of a gap that a checkpoint has brought.
+        table.deletePreviousTables();
+        return;
       } catch (IncompleteTableException e) {
         isIncomplete = true;
         InstructionId missingId = e.getMissingId().orElseThrow(() -> e);
@@ -320,7 +322,6 @@ public final class KeyIndex {
       hasLostRecord = false;
       // This write lets an idle standby notice a disk that hangs.
       table.addRows(List.of(), Map.of());
-      table.deletePreviousTables();
       isUpToDate = true;
     } catch (RuntimeException e) {
       isUpToDate = false;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.PrunedHistoryException;
 
@@ -24,8 +25,13 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
     PrunedHistoryException horizon = log.findHorizonAbove(missingId).join().orElse(null);
     return horizon != null
         && (tryRestoreSignedKeys(missingId, horizon)
-            || table.readPreviousTable(
-                (summary, rows) -> tryRestoreTruncatedTable(missingId, summary, rows)));
+            || tryRestorePreviousTable(summary -> summary.coversRecord(missingId)));
+  }
+
+  /** Like {@link #tryRestoreTruncatedTable}, for the table from before the last rebuild. */
+  boolean tryRestorePreviousTable(Predicate<TableSummary> isUseful) throws IOException {
+    return table.readPreviousTable(
+        (summary, rows) -> tryRestoreTruncatedTable(isUseful, summary, rows));
   }
 
   /** Returns whether signed keys have supplied records that the table has skipped. */
@@ -101,13 +107,12 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
 
   /**
    * Adds the pruned records that another table shares with the resumed log, if a recovery plan has
-   * discarded that table's last record and they include {@code missingId}.
+   * discarded that table's last record and {@code isUseful} accepts them.
    */
   boolean tryRestoreTruncatedTable(
-      InstructionId missingId, TableSummary other, RocksKeyTable.RowSource source)
+      Predicate<TableSummary> isUseful, TableSummary other, RocksKeyTable.RowSource source)
       throws IOException {
-    if (other.anchor().filter(last -> last.isDiscardedIn(log)).isEmpty()
-        || !other.coversRecord(missingId)) {
+    if (other.anchor().filter(last -> last.isDiscardedIn(log)).isEmpty() || !isUseful.test(other)) {
       return false;
     }
     Map<Integer, PrunedHistoryException> horizons = new TreeMap<>();
@@ -131,15 +136,23 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
               horizon.getValue().getFirstSequence()));
       endIndex = Math.max(endIndex, Math.min(firstIndex, truncated.getEndIndex()));
     }
+    Optional<InstructionId> sharedId =
+        endSequences.entrySet().stream()
+            .filter(end -> end.getValue() > 0)
+            .map(end -> new InstructionId(member, end.getKey().intValue(), end.getValue() - 1))
+            .findFirst();
+    if (sharedId.isEmpty()) {
+      return false;
+    }
     TableSummary shared =
         new TableSummary(
             other.owner(),
             endSequences,
             other.writeCount(),
             other.cutoffMs(),
-            Optional.of(TableAnchor.forPrunedRecord(log, missingId, endIndex)),
+            Optional.of(TableAnchor.forPrunedRecord(log, sharedId.get(), endIndex)),
             other.gap().map(gap -> gap.truncateTo(endSequences, truncated.getEndIndex())));
-    if (!shared.coversRecord(missingId)) {
+    if (!isUseful.test(shared)) {
       return false;
     }
     table.mergeRows(

@@ -167,6 +167,81 @@ class PrunedKeysTest {
     assertThat(log.listPaidKeys()).containsExactly("kept", "dropped");
   }
 
+  /** Bug 1266. */
+  @Test
+  void aCheckpointFromBeforeAPlanRepairsAGap() throws IOException {
+    dropLaterWriter();
+    takeOverWithGap("b").close();
+
+    PrunedModelProcess repaired = openProcess("b", "a").takeOver();
+
+    assertThat(repaired.keys.getGap()).isEmpty();
+    assertThat(repaired.savePayment("kept")).isEqualTo(REPLAYED);
+    assertThat(repaired.savePayment("dropped")).isEqualTo(SAVED);
+  }
+
+  /** Bug 1266. The other gateway's records are on one stream, or on each. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 16})
+  void aTableFromBeforeAPlanRepairsTheGapOfALaterCheckpoint(int paymentCount) throws IOException {
+    dropLaterWriter();
+    PrunedModelProcess later = takeOverWithGap("b");
+    String prefix = later.keys.getGap().orElseThrow().findPrefix().orElseThrow();
+    for (int number = 0; number < paymentCount; number++) {
+      var _ = later.submitPayment(prefix + number);
+      later.writer.sendPayments();
+    }
+    later.drainSubmissions();
+    later.writeCheckpoint();
+    pruneLog();
+
+    PrunedModelProcess repaired = openProcess("a", "b").takeOver();
+
+    assertThat(repaired.savePayment("kept")).isEqualTo(REPLAYED);
+    assertThat(repaired.savePayment(prefix + 0)).isEqualTo(REPLAYED);
+    assertThat(repaired.savePayment("dropped")).isEqualTo(SAVED);
+    assertThat(directory.resolve("data-a/previous")).doesNotExist();
+  }
+
+  /** Leaves gateway "a" with a table and checkpoints whose last writer a plan has dropped. */
+  private void dropLaterWriter() throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("kept")).isEqualTo(SAVED);
+    first.writeCheckpoint();
+    first.close();
+    pruneLog();
+    int backupSize = log.entries.size();
+    PrunedModelProcess second = openProcess("a").takeOver();
+    assertThat(second.savePayment("dropped")).isEqualTo(SAVED);
+    second.writeCheckpoint();
+    second.writeCheckpoint();
+    second.close();
+    log.truncateLog(backupSize);
+  }
+
+  /** Bug 1267. */
+  @Test
+  void aCheckpointOfAnEarlierLogDoesNotHideTheWritersFromAStandby() throws IOException {
+    try (PrunedModelProcess earlier =
+        new PrunedModelProcess(
+            createEarlierLog(), directory.resolve("data-c"), directory.resolve("checkpoints-a"))) {
+      earlier.takeOver();
+      for (int number = 0; number < 100; number++) {
+        assertThat(earlier.savePayment("earlier" + number)).isEqualTo(SAVED);
+      }
+      earlier.writeCheckpoint();
+    }
+    PrunedModelProcess writer = openProcess("a").takeOver();
+    assertThat(writer.savePayment("paid")).isEqualTo(SAVED);
+    writer.writeCheckpoint();
+    pruneLog();
+
+    PrunedModelProcess standby = openProcess("b");
+    standby.keys.updateTable(writer.checkpoints.getSource());
+
+    assertThat(standby.takeOver().savePayment("paid")).isEqualTo(REPLAYED);
+  }
+
   /** Bug 1119. */
   @Test
   void keepsThePrunedKeysAfterASecondPlanFromTheSameBackup() throws IOException {
