@@ -6,16 +6,12 @@ Independent model testers noted these without showing them twice. Unless a row s
 |---|---|
 | Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots. Nothing checks a pinned jar under version 5 before the activation |
 | Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none |
-| Plans and clients | `submit --token-file` refuses a gap that a dropped run has left |
-| Callers | A flood of forged readiness records cost each replica 0.55 cores (one run). 256 connections from a victim's address can displace a call without a token. |
-| SDK | A failing HSM still holds a program's event loop. `events --follow` does not refresh its floor. The guard of bug 1130 uses the latest application, and not the client's. Seen 188 times in a run with 27 power cuts: "channel not registered to an event loop" |
-| Gateway | `GetReceipt` and `ProveRows` outgrow 4 MiB with enough boundaries. A signed key that is restored into a lost block's gap may stay 410 after the repair. The lengths of a pacs.008's five identifiers are not checked |
+| Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
 
 ## Gaps in the tests
 
-- No test covers the restart of a replica without its next keys for bug 1053, or the commands' use of `TimedSigner`. The test of bug 1024 builds its own guard.
-- The plans of `simulate` never have a change to carry, and its replicas make no boundary offers. The tests of bugs 1150 to 1156 and 1159 were not seen failing, and bug 1139 has none.
+- The plans of `simulate` never have a change to carry, and its replicas make no boundary offers.
 - Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.
 - No single fix has had its cost in speed measured, apart from those of bug 74, which a tester has only read. The table below covers all fixes up to `71168e48` together.
