@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -144,8 +147,11 @@ final class KnownChangeOptions {
     candidates.addAll(records);
     List<ConfigurationChange> missing = new ChangeHistory(kept).selectMissing(candidates);
     checkRecordsApply(records, kept, missing);
-    Checks.checkRange("--give-up-changes", discardedCount, 0, missing.size());
-    List<ConfigurationChange> carried = missing.subList(0, missing.size() - discardedCount);
+    List<ConfigurationChange> lacking = listLackingChanges(kept, candidates, missing);
+    Checks.checkRange("--give-up-changes", discardedCount, 0, lacking.size());
+    List<ConfigurationChange> carried = lacking.subList(0, lacking.size() - discardedCount);
+    checkChangesApply(carried, missing, kept.getLatestEpoch());
+    checkReplacedApplications(carried, known);
     checkLimits(carried, kept.getLatestEpoch());
     checkRemovalConsent(carried);
     return new KnownChanges(
@@ -155,6 +161,66 @@ final class KnownChangeOptions {
             .map(OrderCertificate::toBytes)
             .toList(),
         known);
+  }
+
+  /**
+   * Returns the {@code candidates} that {@code kept} lacks, also those that are not {@code
+   * applicable} because they are of another log. The promotion of a member that votes already is no
+   * loss.
+   */
+  private static List<ConfigurationChange> listLackingChanges(
+      EpochChain kept, List<ConfigurationChange> candidates, List<ConfigurationChange> applicable) {
+    Epoch epoch = kept.getLatestEpoch();
+    Set<String> seen = new HashSet<>(describeChanges(new ChangeHistory(kept).listChanges(), epoch));
+    List<ConfigurationChange> lacking = new ArrayList<>();
+    for (ConfigurationChange change : candidates) {
+      if (seen.add(describeChanges(List.of(change), epoch).getFirst())
+          && (applicable.contains(change) || !(change instanceof Promotion))) {
+        lacking.add(change);
+      }
+    }
+    return lacking;
+  }
+
+  private void checkChangesApply(
+      List<ConfigurationChange> carried, List<ConfigurationChange> applicable, Epoch epoch) {
+    int count = (int) carried.stream().takeWhile(applicable::contains).count();
+    Checks.checkArgument(
+        count == carried.size(),
+        "the known changes %s cannot follow the configuration of epoch %d, since an earlier plan has replaced that log. Restore a backup of the later log, or one from before the two differ. To lose them instead, which makes the keys that they have revoked valid again, pass --give-up-changes %d",
+        describeChanges(carried.subList(count, carried.size()), epoch),
+        epoch.getNumber(),
+        discardedCount + carried.size() - count);
+  }
+
+  /**
+   * A carried upgrade is not retroactive, so a record in its range would be applied by an
+   * application that the discarded log has never let do that.
+   */
+  private void checkReplacedApplications(List<ConfigurationChange> carried, EpochChain known) {
+    List<Checkpoint> boundaries =
+        carried.stream()
+            .map(
+                change ->
+                    change instanceof GovernanceRecord record
+                        ? known.findGovernanceBoundary(record.proposal())
+                        : null)
+            .toList();
+    List<RetroactiveUpgrade> upgrades =
+        boundaries.stream()
+            .filter(Objects::nonNull)
+            .map(RetroactiveUpgrade::findIn)
+            .filter(Objects::nonNull)
+            .toList();
+    for (int index = 0; index < carried.size(); index++) {
+      Checkpoint boundary = boundaries.get(index);
+      Checks.checkArgument(
+          boundary == null
+              || upgrades.stream().noneMatch(upgrade -> upgrade.excludesState(boundary.height())),
+          "the recovery plan cannot carry %s, since a retroactive upgrade has replaced the application that would apply it. Restore a later backup, or pass --give-up-changes %d and then repeat the corrected upgrade and all later changes; until then the keys that they have revoked are valid again",
+          describeChanges(carried.subList(index, index + 1), known.getLatestEpoch()).getFirst(),
+          discardedCount + carried.size() - index);
+    }
   }
 
   private static void checkRecordsApply(
@@ -226,9 +292,14 @@ final class KnownChangeOptions {
 
   private static List<OrderCertificate> readBoundaries(Path file) throws IOException {
     String name = String.valueOf(file.getFileName());
-    return name.endsWith(".chain") || name.startsWith("boundaries-")
-        ? EpochChainFile.readBoundaries(file)
-        : ReceiptFile.read(file).epochBoundaries();
+    if (name.endsWith(".chain") || name.startsWith("boundaries-")) {
+      return EpochChainFile.readBoundaries(file);
+    }
+    ReceiptFile receipt = ReceiptFile.read(file);
+    Path receiptDirectory = Objects.requireNonNull(file.toAbsolutePath().getParent());
+    return new EpochChainFile(EpochChainFile.resolvePath(receiptDirectory, receipt.clusterId()))
+        .expandReceipt(receipt)
+        .epochBoundaries();
   }
 
   /** Takes a proposal file and its signature files. Its boundaries may prove earlier changes. */

@@ -250,6 +250,73 @@ class CarriedChangesTest {
     carryOutPlan(plan);
   }
 
+  /** Bug 1235: the discarded log has never let the second jar apply its record. */
+  @Test
+  void anUpgradeThatARetroactiveOneHasReplacedIsNotCarried() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    cluster.applyChanges("--application " + RecordingApplication.writeJar(directory));
+    try (ClientContext context =
+        new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {
+      TierlogClient client = context.newClient(0, cluster.readClientKey(0)).connect().join();
+      client.getSchema().join();
+      client.submit(Bytes.wrap(new byte[] {RecordingApplication.STOPPING_BYTE})).receipt().join();
+    }
+    cluster.applyChanges("--application " + RecordingApplication.writeJar(directory, "second"));
+    cluster.applyChanges(
+        "--retroactive --application " + RecordingApplication.writeJar(directory, "third"));
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    assertThat(runRecovery("propose", 0, "client", "--out " + createPath()).err())
+        .contains("cannot carry configuration 2", "--give-up-changes 2");
+    signPlan(proposePlan("--give-up-changes 2"), "--give-up-changes 2").assertSuccess();
+  }
+
+  /** Bug 1238: {@code submit} writes a receipt's boundaries to a chain file beside it. */
+  @Test
+  void aSignerLearnsOfAChangeFromAReceiptWithoutBoundaries() throws Exception {
+    revokeKey(ProtocolVersion.LATEST);
+    Path receipts = directory.resolve("receipts");
+    CommandResult.runCommand(
+            "submit --genesis %s --member 0 --key %s/client.key --from 0:0 --to 1:0 --amount 1 --receipts %s",
+            cluster.getGenesisFile(), cluster.getKeyDirectory(0), receipts)
+        .assertSuccess();
+    loseDataDirectories(/* keepsBoundaries= */ false);
+
+    try (Stream<Path> files = Files.list(receipts)) {
+      Path receipt =
+          files.filter(file -> file.toString().endsWith(".json")).findAny().orElseThrow();
+      assertThat(signPlan(proposePlan(""), "--boundaries " + receipt).err())
+          .contains("expected [configuration 1");
+    }
+  }
+
+  /** Bug 1236: a first plan gave up configuration 1, and its log has another configuration 1. */
+  @Test
+  void aKnownRevocationThatCannotFollowTheBackupsNeedsConsent() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    cluster.applyChanges("--parameter bundle_linger_ms=51");
+    MEMBERS.forEach(cluster::stopReplica);
+    for (int member : MEMBERS) {
+      copyTree(cluster.getDataDirectory(member), directory.resolve("backup-" + member));
+    }
+    for (int member : MEMBERS) {
+      cluster.startReplica(member);
+    }
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    submitPlan(proposePlan("--give-up-changes 1"), "--give-up-changes 1 ").assertSuccess();
+    cluster.updateMember(3, "--rotate client --retire-client-keys");
+    MEMBERS.forEach(cluster::stopReplica);
+    for (int member : MEMBERS) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      Files.move(directory.resolve("backup-" + member), cluster.getDataDirectory(member));
+      cluster.startReplica(member);
+    }
+
+    assertThat(runRecovery("propose", 0, "client", "--out " + createPath()).err())
+        .contains("cannot follow", "--give-up-changes 1");
+    signPlan(proposePlan("--give-up-changes 1"), "--give-up-changes 1").assertSuccess();
+  }
+
   private void waitUntilStateIsCertified() throws IOException {
     try (ClientContext context =
         new ClientContext(cluster.getGenesis(), GovernanceCluster.CRYPTO, 1)) {

@@ -203,6 +203,7 @@ final class HistorySync {
     if (!topLayer.isCatchingUp()) {
       backfill.poll();
     }
+    topLayer.updateLeavingSources(backfill::listPossibleSources);
   }
 
   /**

@@ -10,6 +10,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -19,6 +23,8 @@ import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.server.ServerHooks;
 
 /** Bug 1202: members switch sites after the backups, and all sites then lose their data. */
 class CarriedPromotionTest {
@@ -82,6 +88,70 @@ class CarriedPromotionTest {
     cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + TIMEOUT_MS);
 
     assertThat(quorum).allMatch(machine -> machine.getStatus().isVoting());
+  }
+
+  /**
+   * Bug 1237: only member 1's primary site has a backup, and the backfill outlasts the plan's
+   * delay.
+   */
+  @ParameterizedTest(name = "isRemoved={0}")
+  @ValueSource(booleans = {false, true})
+  void votersGetTheHistoryOfASiteThatLosesItsVote(boolean isRemoved) {
+    // A replay could finish before any snapshot.
+    ServerHooks replayFilter =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(message.getMessage() instanceof PeerMessage.BlockRequest request
+                    && request.blockHeight() == 0)
+                && !message
+                    .getMessage()
+                    .equals(new PeerMessage.Sync(new SyncMessage.FollowRequest(0)));
+          }
+        };
+    Cluster cluster =
+        Fixtures.startCluster(
+            Fixtures.addHooks(SnapshotCluster.createSpec(5, 1, 8000), replayFilter)
+                .withObservers(List.of(1001))
+                .withProtocolVersion(ProtocolVersion.LATEST),
+            _ -> List.of());
+    cluster.addClient(new StreamId(0, 0), 100, 1000);
+    new SimulatedObservers(cluster).admitObservers();
+    cluster.getScheduler().runFor(15_000);
+    Machine source = cluster.getSite(1);
+    source.killProcess();
+    source.backUpDisk();
+    source.startProcess();
+    cluster.getScheduler().runFor(3000);
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    if (isRemoved) {
+      operators.changeMembers(List.of(), List.of(1));
+    } else {
+      promoteSite(cluster, cluster.getSite(1001));
+    }
+    cluster.getScheduler().runFor(3000);
+    cluster.getMachines().forEach(Machine::wipeDisk);
+    source.restoreDataDirectory();
+    cluster.getScheduler().runFor(2000);
+    cluster.getMachines().forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(5000);
+    List<Machine> voters = Fixtures.getMachines(cluster, 0, 2, 3, 4);
+
+    operators.submitPlan(operators.signPlan());
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+    assertThat(voters).allMatch(voter -> voter.getStatus().missingBlockCount() > 0);
+
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(
+                    () ->
+                        voters.stream()
+                            .map(Machine::getStatus)
+                            .allMatch(
+                                status -> status.isActive() && status.missingBlockCount() == 0),
+                    600_000))
+        .isTrue();
   }
 
   private static Cluster startAndBackUp(long seed) {

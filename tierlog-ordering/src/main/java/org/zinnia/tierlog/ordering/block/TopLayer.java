@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
@@ -85,6 +86,13 @@ public final class TopLayer extends TierHost {
   /** Names what the leader should have included by now, if anything. */
   private @Nullable String overdueWork;
 
+  /**
+   * The members that the pending plan relies on and removes, and that may have history which this
+   * replica lacks.
+   */
+  private List<Integer> leavingSources = List.of();
+
+  private List<Integer> leavingMembers = List.of();
   private boolean isPlanBaseRequired;
 
   /** Whether the last attempt to commit lacked a base, since the last poll. */
@@ -228,6 +236,17 @@ public final class TopLayer extends TierHost {
    * certificates.
    */
   public boolean onRecoveryPlan(RecoveryPlan plan) {
+    List<Integer> removed =
+        plan.listRemovedMembers().stream()
+            .filter(
+                member ->
+                    epoch.getValidators().contains(member)
+                        && !plan.consent().ignoredMembers().contains(member))
+            .toList();
+    if (!removed.equals(leavingMembers)) {
+      leavingMembers = removed;
+      leavingSources = removed;
+    }
     RecoveryReport report = createRecoveryReport();
     if (plan.consent().maxDiscardedHeight() == 0
         || (plan.coversProcess(services.outbox().getSelf(), report.nonce(), report.isDiskTrusted())
@@ -250,7 +269,19 @@ public final class TopLayer extends TierHost {
 
   @Override
   public boolean maySignInTerm(long term) {
-    return !termStart.lacksPlan(term) && !isSupersededIn(term);
+    return !termStart.lacksPlan(term)
+        && !isSupersededIn(term)
+        && (term <= epoch.getTerm().number() || leavingSources.isEmpty());
+  }
+
+  /**
+   * Takes the peers that may have history which this replica lacks. A removed member serves none,
+   * so its removal waits.
+   */
+  public void updateLeavingSources(Supplier<List<Integer>> possibleSources) {
+    if (!leavingMembers.isEmpty()) {
+      leavingSources = possibleSources.get().stream().filter(leavingMembers::contains).toList();
+    }
   }
 
   private boolean isSupersededIn(long term) {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.MemberRecordBatch;
 import org.zinnia.tierlog.protocol.cluster.NamedProcess;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
@@ -185,6 +186,16 @@ public record RecoveryPlan(
 
   public List<ConfigurationChange> listChanges() {
     return carried == null ? List.of() : carried.changes();
+  }
+
+  public List<Integer> listRemovedMembers() {
+    return listChanges().stream()
+        .flatMap(
+            change ->
+                change instanceof GovernanceRecord record
+                    ? record.proposal().removedMembers().stream()
+                    : Stream.empty())
+        .toList();
   }
 
   /** Restored disks may have forgotten an earlier plan, so only the time can order the two. */

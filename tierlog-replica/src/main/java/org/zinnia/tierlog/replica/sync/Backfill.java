@@ -116,7 +116,9 @@ public final class Backfill {
     this.store = store;
     this.listener = listener;
     this.sources =
-        new SourceRotation(clock, outbox, random, epochs, misbehavior).preferFeedSources(options);
+        new SourceRotation(clock, outbox, random, epochs, misbehavior)
+            .preferFeedSources(options)
+            .includeOwnStandby();
     this.rebuildSources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
     this.budget = new BackfillBudget(clock, options.backfillBytesPerSecond());
 
@@ -133,7 +135,7 @@ public final class Backfill {
             listener,
             states,
             budget,
-            new SourceRotation(clock, outbox, random, epochs, misbehavior),
+            new SourceRotation(clock, outbox, random, epochs, misbehavior).includeOwnStandby(),
             sweep::listPeers);
     this.retryDeadline = new Deadline(clock);
     this.horizonFetcher =

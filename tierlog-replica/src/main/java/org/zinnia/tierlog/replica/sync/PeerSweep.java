@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -29,6 +30,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -131,7 +133,8 @@ final class PeerSweep {
     this.certificates = new CertificateCopy(store, epochs, reads);
     this.budget = budget;
     this.idlePause = new Deadline(clock);
-    this.sources = new SourceRotation(clock, outbox, random, epochs, misbehavior);
+    this.sources =
+        new SourceRotation(clock, outbox, random, epochs, misbehavior).includeOwnStandby();
   }
 
   /** Gives each peer one turn, unless a block becomes completable first. */
@@ -163,7 +166,7 @@ final class PeerSweep {
     damageCount = store.getSalvage().getDamageCount();
   }
 
-  /** Returns the other active members that are not exhausted. */
+  /** Returns the other voters, and the own standby, that are not exhausted. */
   List<Integer> listPossibleSources() {
     boolean isCurrent = damageCount == store.getSalvage().getDamageCount();
     return listPeers().stream()
@@ -172,8 +175,11 @@ final class PeerSweep {
   }
 
   List<Integer> listPeers() {
-    return epochs.getLatestEpoch().getConfiguration().listVoters().stream()
-        .filter(member -> member != outbox.getLatestSelf())
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    int self = outbox.getLatestSelf();
+    return Stream.concat(
+            configuration.listVoters().stream().filter(member -> member != self),
+            SourceRotation.listOwnStandby(configuration, self).stream())
         .toList();
   }
 

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.PeerSelector;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
@@ -63,6 +64,7 @@ final class SourceRotation {
   private List<Integer> preferredPeers = List.of();
   private int source = NONE;
   private int timeoutCount;
+  private boolean includesOwnStandby;
   private boolean isRepeated;
   private long requestedMs;
   private long nextProbeMs;
@@ -94,6 +96,19 @@ final class SourceRotation {
     return this;
   }
 
+  /** Lets a voter ask its own standby too, which may have been the last voter with some history. */
+  SourceRotation includeOwnStandby() {
+    includesOwnStandby = true;
+    return this;
+  }
+
+  /** Returns the standby of the voter {@code self}, if it has one. */
+  static List<Integer> listOwnStandby(Configuration configuration, int self) {
+    return configuration.isVoter(self) && configuration.hasNode(NodeIds.getStandbyId(self))
+        ? List.of(NodeIds.getStandbyId(self))
+        : List.of();
+  }
+
   /** Returns whether the next request may be sent. */
   boolean isReady() {
     return request == null && deadline.hasExpired();
@@ -109,6 +124,9 @@ final class SourceRotation {
       peers.remove(Integer.valueOf(outbox.getLatestSelf()));
 
       Collections.shuffle(peers, random);
+      if (includesOwnStandby) {
+        peers.addAll(listOwnStandby(configuration, outbox.getLatestSelf()));
+      }
       preferredPeers = preferenceFinder.apply(configuration);
       peers.removeAll(preferredPeers);
       peers.addAll(0, preferredPeers);

@@ -472,7 +472,8 @@ public final class Machine {
     if (isBackupUnopened
         && current != null
         && current.id() == store.getDirectoryId()
-        && current.safetyVersion() <= store.getSafetyVersion()) {
+        && current.safetyVersion() <= store.getSafetyVersion()
+        && current.logPosition() <= store.getAppendedPosition()) {
       observer.onDiskLost(this, DiskLoss.ROLLED_BACK);
     }
     isBackupUnopened = false;
