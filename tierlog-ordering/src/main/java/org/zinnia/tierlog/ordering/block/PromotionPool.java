@@ -17,6 +17,13 @@ final class PromotionPool {
   private final MisbehaviorRecord misbehavior;
   private final Epoch epoch;
   private final Map<Integer, Promotion> promotionsByMember = new TreeMap<>();
+
+  /**
+   * Those that are later than the last committed block. A lying learner could otherwise keep the
+   * leader from holding the timely one by which the other voters judge it.
+   */
+  private final Map<Integer, Promotion> prematureByMember = new TreeMap<>();
+
   private final BitSet faultySenders = new BitSet();
 
   /**
@@ -34,8 +41,10 @@ final class PromotionPool {
    * Takes a promotion from its learner or from a voter. {@code committed} is the last checkpoint.
    */
   void onRequest(int sender, Promotion promotion, Checkpoint committed) {
-    Promotion held = promotionsByMember.get(promotion.member());
-    if (faultySenders.get(sender) || (held != null && held.logTimeMs() >= promotion.logTimeMs())) {
+    boolean isPremature = promotion.isPremature(epoch, committed.timestampMs());
+    if (faultySenders.get(sender)
+        || !isLatest(promotion)
+        || (isPremature && prematureByMember.containsKey(promotion.member()))) {
       return;
     }
     String fault = promotion.findFault(epoch, promotion.logTimeMs());
@@ -44,6 +53,19 @@ final class PromotionPool {
       misbehavior.reportMisbehavior(sender, "invalid promotion: " + fault);
       return;
     }
+    if (isPremature) {
+      prematureByMember.put(promotion.member(), promotion);
+    } else {
+      holdPromotion(promotion, committed);
+    }
+  }
+
+  private boolean isLatest(Promotion promotion) {
+    Promotion held = promotionsByMember.get(promotion.member());
+    return held == null || held.logTimeMs() < promotion.logTimeMs();
+  }
+
+  private void holdPromotion(Promotion promotion, Checkpoint committed) {
     promotionsByMember.put(promotion.member(), promotion);
     watchedMembers.set(
         promotion.member(),
@@ -60,6 +82,14 @@ final class PromotionPool {
    * checkpoint.
    */
   List<PeerMessage> listReports(Checkpoint committed) {
+    for (Promotion promotion : List.copyOf(prematureByMember.values())) {
+      if (!promotion.isPremature(epoch, committed.timestampMs())) {
+        prematureByMember.remove(promotion.member());
+        if (isLatest(promotion)) {
+          holdPromotion(promotion, committed);
+        }
+      }
+    }
     if (watchedMembers.isEmpty()) {
       return List.of();
     }
