@@ -173,7 +173,7 @@ class HungDiskTest {
     machines.get((follower.getMember() + 1) % machines.size()).killProcess();
     cluster.addClient(new StreamId(leader.getMember(), 0), 1000, 0);
 
-    assertThat(new ProgressResumes(cluster).waitUntilSaved()).isBetween(2 * 3000L, 20 * 3000L);
+    assertThat(new ProgressResumes(cluster).waitUntilSaved()).isBetween(2 * 3000L, 7 * 3000L);
   }
 
   @Test
