@@ -257,7 +257,7 @@ final class RecoveryClient {
                 : WireBytes.decodeField(answer.getLastCommit(), OrderCertificate::decode),
             answer.getHeldBlock().isEmpty()
                 ? null
-                : WireBytes.decodeField(answer.getHeldBlock(), Proposal::decode));
+                : WireBytes.decodeField(answer.getHeldBlock(), Proposal::decodeBlock));
   }
 
   private Map<Integer, RecoveryReport> callReplicas(

@@ -83,7 +83,7 @@ final class RecoveryCommand {
       baseBlock =
           content.baseBlock() == null
               ? null
-              : Decoder.decodeAll(content.baseBlock(), Proposal::decode);
+              : Decoder.decodeAll(content.baseBlock(), Proposal::decodeBlock);
     } catch (DecodeException e) {
       throw new IllegalArgumentException("recovery plan file " + file + ": " + e.getMessage(), e);
     }

@@ -69,15 +69,18 @@ final class FreshnessRequester {
     }
     askedPeers.clear(sender);
     OrderCertificate order = answer.order();
+    if (order.certificate().getView().getTerm() != epochs.getLatestTerm()
+        || !epochs.isOfSameLog(order)
+        || !order.verify(epochs.getEpoch(order.checkpoint().epoch()))) {
+      return false;
+    }
     try {
       answer.proof().verify(nonce, order);
+      return true;
     } catch (InvalidProofException _) {
       // It may answer an earlier nonce.
       return false;
     }
-    return order.certificate().getView().getTerm() == epochs.getLatestTerm()
-        && epochs.isOfSameLog(order)
-        && order.verify(epochs.getEpoch(order.checkpoint().epoch()));
   }
 
   private boolean isNonceExpired() {

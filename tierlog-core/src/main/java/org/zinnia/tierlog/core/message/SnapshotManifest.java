@@ -29,7 +29,7 @@ public record SnapshotManifest(
     return new SnapshotManifest(
         OrderCertificate.decode(in),
         StateSummary.decode(in),
-        Proposal.decode(in),
+        Proposal.decodeBlock(in),
         MerkleAccumulator.decode(in),
         in.readLong());
   }
@@ -48,8 +48,7 @@ public record SnapshotManifest(
     if (!block.getRef().equals(summary.block())) {
       return "its block is not " + summary.block();
     }
-    if (!block.getEngine().isTopLayer()
-        || logAccumulator.leafCount() != summary.leafCount()
+    if (logAccumulator.leafCount() != summary.leafCount()
         || !logAccumulator.computeRoot().equals(block.getBlock().checkpoint().logRoot())) {
       return "its log accumulator is not that of block " + summary.block();
     }

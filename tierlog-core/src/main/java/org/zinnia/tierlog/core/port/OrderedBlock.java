@@ -26,9 +26,9 @@ public record OrderedBlock(CommittedBlock block, List<Bytes> batches) {
 
   public static CommittedBlock decodeBlock(Decoder in) {
     return new CommittedBlock(
-        Proposal.decode(in),
+        Proposal.decodeBlock(in),
         in.readOptional(QuorumCertificate::decode),
-        in.readList(Integer.MAX_VALUE, Proposal::decode),
+        in.readList(Integer.MAX_VALUE, Proposal::decodeBlock),
         List.of(),
         List.of());
   }

@@ -38,7 +38,7 @@ public record SpanStart(
         in.readOptional(ProposalRef::decode),
         MerkleAccumulator.decode(in),
         in.readList(Integer.MAX_VALUE, Hash::decode),
-        Proposal.decode(in),
+        Proposal.decodeBlock(in),
         LogTip.decodeSequences(in));
   }
 

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.lab.liar;
 
 import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,12 +33,36 @@ final class AccessorCheck {
       case Map<?, ?> map -> map.values().forEach(AccessorCheck::checkValue);
       case Object part when MessageSchema.isProductType(part.getClass()) -> {
         callAccessors(part);
+        checkBlockFields(part);
         Composite composite = Composite.findFor(part.getClass());
         if (composite != null) {
           composite.readFields(part).forEach(AccessorCheck::checkValue);
         }
       }
       case null, default -> {}
+    }
+  }
+
+  /** Bug 1280: the reader of a field with this name calls {@link Proposal#getBlock} unchecked. */
+  private static void checkBlockFields(Object value) {
+    if (!value.getClass().isRecord()) {
+      return;
+    }
+    RecordComponent[] components = value.getClass().getRecordComponents();
+    for (int index = 0; index < components.length; index++) {
+      if (!components[index].getName().matches("(?i).*blocks?")) {
+        continue;
+      }
+      Object field = Composite.findFor(value.getClass()).readFields(value).get(index);
+      for (Object element : field instanceof List<?> list ? list : Collections.singleton(field)) {
+        if (element instanceof Proposal proposal && !proposal.getEngine().isTopLayer()) {
+          throw new IllegalStateException(
+              components[index]
+                  + " of a decoded "
+                  + value.getClass().getSimpleName()
+                  + " has a batch");
+        }
+      }
     }
   }
 

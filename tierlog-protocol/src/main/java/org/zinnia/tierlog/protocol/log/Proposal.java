@@ -64,6 +64,14 @@ public final class Proposal implements Encodable {
     return decode(decoder, true);
   }
 
+  /** Reads a proposal, which must be tier 2's, so that {@link #getBlock} cannot fail. */
+  public static Proposal decodeBlock(Decoder decoder) {
+    Proposal proposal = decode(decoder);
+    Checks.checkArgument(
+        proposal.getEngine().isTopLayer(), "proposal is a batch, expected a block");
+    return proposal;
+  }
+
   /** Reads a proposal, which must be a lane's unless {@code mayBeBlock}. */
   public static Proposal decode(Decoder decoder, boolean mayBeBlock) {
     View view = View.decode(decoder);

@@ -24,7 +24,7 @@ public record CheckpointProof(OrderCertificate order, List<Proposal> blocks) imp
 
   public static CheckpointProof decode(Decoder decoder) {
     return new CheckpointProof(
-        OrderCertificate.decode(decoder), decoder.readList(MAX_BLOCKS, Proposal::decode));
+        OrderCertificate.decode(decoder), decoder.readList(MAX_BLOCKS, Proposal::decodeBlock));
   }
 
   /**
@@ -33,6 +33,8 @@ public record CheckpointProof(OrderCertificate order, List<Proposal> blocks) imp
    * @throws InvalidProofException if the blocks do not lead to the committed one
    */
   public Checkpoint verifyChain() {
+    InvalidProofException.checkProof(
+        order.certificate().isCommit(), "the proof's certificate commits no block");
     ProposalRef expected = order.certificate().getCommitted();
     for (Proposal block : blocks.reversed()) {
       InvalidProofException.checkProof(

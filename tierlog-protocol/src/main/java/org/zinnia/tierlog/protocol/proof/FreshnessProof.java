@@ -37,7 +37,7 @@ public record FreshnessProof(MerkleProof noncePath, List<Proposal> blocks) imple
 
   public static FreshnessProof decode(Decoder decoder) {
     return new FreshnessProof(
-        MerkleProof.decode(decoder), decoder.readList(MAX_BLOCKS, Proposal::decode));
+        MerkleProof.decode(decoder), decoder.readList(MAX_BLOCKS, Proposal::decodeBlock));
   }
 
   public static Hash computeLeafHash(Nonce clientNonce) {

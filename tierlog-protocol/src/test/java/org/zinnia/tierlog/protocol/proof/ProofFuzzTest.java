@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.proof;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -17,7 +19,9 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.log.Batch;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.BlockCodes;
 import org.zinnia.tierlog.protocol.log.Bundle;
@@ -104,6 +108,41 @@ class ProofFuzzTest {
                 .isEqualTo(other.equals(reply));
           }
         });
+  }
+
+  /** Bug 1280: both verifiers cast the first proposal, before any signature was checked. */
+  @Test
+  void aChainOfBlocksWithABatchIsMalformed() {
+    Proposal batch = cluster.createBatch(0, cluster.getLaneGenesis(0), new Batch(Hash.ZERO, 0));
+    QuorumCertificate unsigned =
+        new QuorumCertificate(
+            new VoteStatement(
+                cluster.getEpoch().getValidators().getEngine(),
+                View.FIRST,
+                batch.getRef(),
+                batch.getRef()),
+            AggregateSignature.NONE);
+    Bytes checkpointProof =
+        new CheckpointProof(new OrderCertificate(checkpoint, Hash.ZERO, unsigned), List.of(batch))
+            .toBytes();
+    Bytes freshnessProof = new FreshnessProof(logTree.proveLeaf(0), List.of(batch)).toBytes();
+
+    assertThatThrownBy(
+            () -> Decoder.decodeAll(checkpointProof, CheckpointProof::decode).verifyChain())
+        .isInstanceOf(DecodeException.class);
+    assertThatThrownBy(() -> Decoder.decodeAll(freshnessProof, FreshnessProof::decode))
+        .isInstanceOf(DecodeException.class);
+  }
+
+  /** Bug 1280, with a certificate that commits nothing. */
+  @Test
+  void aChainWithoutACommitCertificateIsInvalid() {
+    OrderCertificate order =
+        new OrderCertificate(
+            checkpoint, Hash.ZERO, cluster.getEpoch().getValidators().getGenesisCertificate());
+
+    assertThatThrownBy(new CheckpointProof(order, List.of())::verifyChain)
+        .isInstanceOf(InvalidProofException.class);
   }
 
   @Test
