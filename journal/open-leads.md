@@ -4,7 +4,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 
 | Subject | Lead |
 |---|---|
-| Jars | Seen once each: a new disk replays a bad block with the old jar before it has committed the retroactive record, and a nearly full heap ends all replicas at that record. `CrashLoopGuard` does not cover snapshots. Nothing checks a pinned jar under version 5 before the activation |
+| Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In one later run, with a heap that rows had filled, none ended there |
 | Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none |
 | Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |

@@ -1,12 +1,12 @@
 # Bug 1046: one member's rejected instructions stall everybody's execution
 
-Open; the ledger's costly rejections are fixed. An independent model tester found it. One member sent 300,000 voids a second of a reservation with 64 legs to which it was no party. Another member waited 15 to 24 s at the median for outcomes, and up to 14 s for receipts.
+Fixed for a sustained flood, and open for a burst of costly instructions after cheap ones. An independent model tester found it. One member sent 300,000 voids a second of a reservation with 64 legs to which it was no party. Another member waited 15 to 24 s at the median for outcomes, and up to 14 s for receipts.
 
 **Cause.** Lanes charge a member for bytes and bundles, and nothing charges execution. That void has 18 bytes, decoded all legs before it was rejected, and can be repeated for ever. A short post did the same, and a malformed instruction threw an exception.
 
-**Partial fix.** The ledger checks a reservation's parties and leg count in its encoded row, and validates an instruction before it decodes it. No outcome changes, so this applies under version 4 too.
+**First fix.** The ledger checks a reservation's parties and leg count in its encoded row, and validates an instruction before it decodes it. No outcome changes, so this applies under version 4 too.
 
-**Still open.** A flood of very short instructions, or of a jar's costly ones, can still exceed the one executing thread. These designs were judged on paper, and none was built:
+A flood of very short instructions, or of a jar's costly ones, could still exceed the one executing thread. These designs were judged on paper:
 
 | Design | Obstacle |
 |---|---|
@@ -14,10 +14,31 @@ Open; the ledger's costly rejections are fixed. An independent model tester foun
 | Lane leaders do that, and validators excuse them | A member can alternate cheap and costly instructions, and a burst is bounded only by its credit. A lying leader ignores it |
 | The order window counts a batch until it is executed | It ties every lane's rate to the slowest replica of the quorum, also after a restart. The window that cheap bytes have opened still admits a costly burst |
 | Execution rejects a member's instructions beyond a budget | Only state accesses can be counted alike on all replicas, and valid payments would be rejected for good |
+| Charge each instruction a minimum size | The windows follow the delivered rate, so they would grow with the charge. It says nothing about a jar's cost |
 
-The last design, with the sequencer dropping bundles instead, would bind liars too. It changes the validity of blocks.
+**Second fix.** The second design, with answers to its obstacles; [the execution budget](../../docs/internals/lanes.md#the-execution-budget) has the rules. Every replica times each run. A leader takes a member's bundles only while
+less than 0.9 s of its work waits, so a member may use the whole thread if nobody else needs it. Validators withhold their votes from a leader that ignores this, and an actual delay earns a penalty.
+No outcome and no block's validity changes, so it applies under version 4 too. The simulator reports no times, so its seeds do not cover it.
+
+Member 3 floods for 20 s, and member 0 sends ten instructions a second. All processes shared 4 cores of a busy machine; one run each, and the first row's "before" is the build with the first fix.
+
+| Flood | Member 0's longest receipt | Its median outcome | Its longest outcome |
+|---|---|---|---|
+| 5,000/s of 0.5 ms, 4 members, before | 28.6 s | 55.6 s | 65.4 s |
+| The same, after | 1.0 s | 3.6 s | 5.4 s |
+| The same, 8 members in 2 lanes | 0.7 s | 1.0 s | 4.2 s |
+| 300,000 voids a second for 15 s (the original script) | 0.9 s | 1.6 s | 2.3 s |
+| 100,000/s that cost a jar nothing, of which 98% were saved in time | 1.1 s | 1.0 s | 3.2 s |
+
+**Wrong guesses.** CPU time alone undercharged on shared cores: with 8 members the median outcome took 11.1 s. A run now counts its elapsed time, up to eight times its CPU time.
+The first script for a jar held without any fix, because its tokens named no application and the jar was never called.
+
+**Still open.** A time is known only once it has been used. A leader cannot split a bundle, and an estimate from cheap instructions admits many costly ones. One bundle of 4,096 instructions of 1 ms delayed
+member 0's outcomes by up to 10.9 s and its receipts by up to 4.3 s (measured with CPU time). The penalty limits how often, but it is at most 60 s. Closing this needs a deterministic count of a jar's work, and execution that defers
+instructions past their block. A jar's `endBlock` and the hashing of rows are charged to nobody.
 
 **Tests.** `RejectionCostTest` and `LedgerEncodingTest.truncatedInstructionCreatesNoStackTrace` failed before the fix: 2,000 voids allocated 37 MB, against 2.8 MB for an unknown reservation. A first test of the
-truncated instruction ran through the test kit, whose shallow stack made it pass without the fix. `LedgerEncodingTest` also compares the validation with the former parser, for every changed byte. The expected failure is now that of a one-byte instruction.
+truncated instruction ran through the test kit, whose shallow stack made it pass without the fix. `LedgerEncodingTest` also compares the validation with the former parser, for every changed byte. 
+`ExecutionBudgetTest` covers the second fix. It replaces the expected failure for a one-byte instruction, which pinned a charge by bytes, and has one for the open case. A lying leader and the entry replica's refusal were not observed on real processes.
 
-**Cost.** A valid instruction's fields are read twice; not measured.
+**Cost.** A valid instruction's fields are read twice, and each run reads two clocks twice; not measured. 120,000/s was not run, and a test only models it. Under a jar, a quiet member's burst starts with about 900 instructions, or one bundle.

@@ -253,7 +253,9 @@ public final class BlockExecutor {
     ExecutionState.HashedOutcomes outcomes =
         state.executeBlock(
             block.getCheckpoint(),
-            visitor -> new BlockContents(log, block).forEachRun(this::getBatchBuffer, visitor));
+            runner.measureRuns(
+                visitor ->
+                    new BlockContents(log, block).forEachRun(this::getBatchBuffer, visitor)));
     if (eventWriter == null) {
       repeatedEventListener.accept(state.getEvents());
     } else if (!state.getEvents().isEmpty()) {

@@ -19,4 +19,9 @@ public interface BlockRunner {
    * @throws ApplicationFailedException if the task has failed, was refused or has been abandoned
    */
   void runBlock(long height, Runnable task, BooleanSupplier isObsolete);
+
+  /** Returns {@code runs}, or a source that also measures how long its visitor takes for each. */
+  default ExecutionState.RunSource measureRuns(ExecutionState.RunSource runs) {
+    return runs;
+  }
 }

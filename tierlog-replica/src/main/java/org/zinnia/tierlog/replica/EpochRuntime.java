@@ -8,12 +8,14 @@ import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.ReplicaStore;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.Dissemination;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
 import org.zinnia.tierlog.dissemination.relay.RelayExemption;
+import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.mempool.queue.Mempool;
 import org.zinnia.tierlog.ordering.LaneValidator;
@@ -34,6 +36,7 @@ final class EpochRuntime {
   private final RelayExemption exemption;
 
   private final LoadMeter load;
+  private final ExecutionBacklog backlog;
   private final List<Lane> lanes;
   private final Mempool mempool;
   private final Dissemination dissemination;
@@ -49,7 +52,10 @@ final class EpochRuntime {
       ReplicaListener listener,
       EpochStart start,
       StreamCounters counters,
-      ExecutedStates executedStates) {
+      ExecutedStates executedStates,
+      ExecutionBacklog backlog) {
+    this.backlog = backlog;
+    backlog.setEpoch(start.epoch());
     this.epoch = start.epoch();
     this.self = services.outbox().getSelf();
     this.ownLane = epoch.getLane(self);
@@ -72,7 +78,15 @@ final class EpochRuntime {
                     || topLayer.isCatchingUp()
                     || isRecentlyDeposed());
     this.mempool =
-        new Mempool(services.clock(), services.outbox(), epoch, lanes.get(ownLane), load, counters);
+        new Mempool(
+            services.clock(),
+            services.outbox(),
+            epoch,
+            lanes.get(ownLane),
+            lanes,
+            load,
+            backlog,
+            counters);
     LaneEnvironment environment =
         new LaneEnvironment(
             epoch,
@@ -202,6 +216,10 @@ final class EpochRuntime {
       exemption.onCommitted(block);
       load.onCommitted(block, !topLayer.isCatchingUp());
       if (!topLayer.isCatchingUp()) {
+        backlog.onCommitted(
+            block.getHeight(),
+            block.runs().stream().map(StoredRun::run).toList(),
+            block.getCheckpoint().executedHeight());
         load.sampleBacklog(
             lanes.stream()
                 .filter(lane -> !lane.isSuspended())

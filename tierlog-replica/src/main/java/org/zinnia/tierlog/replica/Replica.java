@@ -12,6 +12,7 @@ import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.budget.RunTime;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -38,6 +39,7 @@ import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.mempool.entry.EntryReplica;
+import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.ExecutedStates;
 import org.zinnia.tierlog.ordering.block.TopLayer;
@@ -95,6 +97,7 @@ public final class Replica {
 
   private final ExecutedStates executedStates = new ExecutedStates();
   private final StateTransfer states;
+  private final ExecutionBacklog executionBacklog;
   private final NodeIdentity identity;
   private final HostHealth health;
   private final HistorySync sync;
@@ -141,6 +144,7 @@ public final class Replica {
     this.store = store;
     this.listener = listener;
     this.clock = new StepClock(nowMs, wallClockMs);
+    this.executionBacklog = new ExecutionBacklog(clock);
     this.syncQueue = new SyncQueue(store, listener);
     this.inboundFilter = new InboundFilter(keys.member());
     this.identity = new NodeIdentity(keys, epochs);
@@ -248,7 +252,8 @@ public final class Replica {
 
   private EpochRuntime createRuntime(EpochStart start) {
     outbox.setSelf(identity.keys().getNodeId(start.epoch().getConfiguration()));
-    return new EpochRuntime(tierServices, store, listener, start, counters, executedStates);
+    return new EpochRuntime(
+        tierServices, store, listener, start, counters, executedStates, executionBacklog);
   }
 
   /** Sets the monotonic time and the Unix time for the events and the poll that follow. */
@@ -391,6 +396,14 @@ public final class Replica {
           "the bundle's client key or this replica is not valid in epoch " + getEpoch().getNumber(),
           getEpoch().getParameters().roundTripMs());
     }
+    int member = bundle.getHeader().stream().member();
+    long penaltyMs = executionBacklog.getRemainingPenaltyMs(member, 1);
+    if (penaltyMs > 0 && !counters.isOrdered(bundle.getHeader())) {
+      return new Admission.Refused(
+          "member %d has exceeded its budget of execution time, and must wait %d ms"
+              .formatted(member, penaltyMs),
+          getEpoch().getTiming().targetDelayMs());
+    }
     replyCollector.extendInterest();
     runtime.getRelayExemption().onSubmitted(bundle.getByteCount());
     return entry.submit(bundle);
@@ -498,6 +511,11 @@ public final class Replica {
   /** Delivers a state that execution has reached. */
   public void onExecuted(StateSummary summary) {
     executedStates.add(summary);
+  }
+
+  /** Reports the times of executed runs, at least once for each block. */
+  public void onRunsExecuted(List<RunTime> times) {
+    executionBacklog.onExecuted(times);
   }
 
   /** Does all pending work, and returns the monotonic time by which it must be called again. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.ExecutedStates;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -58,6 +59,7 @@ class RecoveryMarkerTest {
             fixture.listener,
             fixture.start,
             fixture.counters,
-            new ExecutedStates());
+            new ExecutedStates(),
+            new ExecutionBacklog(fixture.clock));
   }
 }

@@ -67,7 +67,9 @@ final class ExecutionSupervisor implements AutoCloseable {
             store,
             () -> new SettlementLedger(genesis, jars),
             summary -> protocol.queueEvent(replica -> replica.onExecuted(summary)),
-            new DeferringRunner(guard, store.getCommittedHeight(), protocol::getStatus));
+            new MeasuringRunner(
+                new DeferringRunner(guard, store.getCommittedHeight(), protocol::getStatus),
+                times -> protocol.queueEvent(replica -> replica.onRunsExecuted(times))));
     updateInstalledJars();
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
@@ -32,6 +33,7 @@ final class BundleQueue {
 
   private final BatchedSequences sequences;
   private final LoadMeter load;
+  private final ExecutionBudget budget;
   private final int committeeSize;
   private final Map<FlowId, ScheduledFlow> flows = new LinkedHashMap<>();
 
@@ -65,15 +67,17 @@ final class BundleQueue {
 
   private record Turn(ScheduledFlow flow, VerifiedBundle bundle, double finishTag) {}
 
-  BundleQueue(BatchedSequences sequences, LoadMeter load, int committeeSize) {
+  BundleQueue(
+      BatchedSequences sequences, LoadMeter load, ExecutionBudget budget, int committeeSize) {
+    this.budget = budget;
     this.sequences = sequences;
     this.load = load;
     this.committeeSize = committeeSize;
   }
 
-  /** Returns whether any queued bundle continues its stream. */
+  /** Returns whether any queued bundle continues its stream, within its member's budget. */
   boolean hasReadyBundle() {
-    return flows.values().stream().anyMatch(flow -> flow.bundles.findNextBundle() != null);
+    return flows.values().stream().anyMatch(flow -> findReadyBundle(flow) != null);
   }
 
   void clear() {
@@ -125,8 +129,8 @@ final class BundleQueue {
     long takenCost = 0;
     while (!turns.isEmpty() && takenCost < maxCost) {
       Turn turn = turns.remove();
-      // Another flow may have had the same bundle.
-      if (sequences.continuesStream(turn.bundle().getHeader())) {
+      // Another flow may have had the same bundle, or another of its member.
+      if (sequences.continuesStream(turn.bundle().getHeader()) && isWithinBudget(turn.bundle())) {
         takenCost += Cost.computeBundleCost(turn.bundle());
         if (takenCost > Limits.MAX_BATCH_BYTES) {
           break;
@@ -134,6 +138,7 @@ final class BundleQueue {
         taken.add(turn.bundle());
         addUnorderedCost(turn.bundle().getHeader(), turn.bundle().getByteCount());
         sequences.addBundle(turn.bundle().getHeader());
+        budget.onBatched(turn.bundle().getHeader());
         virtualTime = Math.max(virtualTime, turn.finishTag());
         turn.flow().bundles.removeBundle(turn.bundle());
         finishTags.put(turn.flow().id, turn.finishTag());
@@ -148,8 +153,25 @@ final class BundleQueue {
     return taken;
   }
 
-  private void scheduleTurn(ScheduledFlow flow, double validatorWeight, PriorityQueue<Turn> turns) {
+  /** A watched bundle beyond the budget would block other members', and its own flow has a copy. */
+  private @Nullable VerifiedBundle findReadyBundle(ScheduledFlow flow) {
     VerifiedBundle bundle = flow.bundles.findNextBundle();
+    while (bundle != null && !isWithinBudget(bundle)) {
+      if (flow.id.kind() != FlowKind.WATCHED) {
+        return null;
+      }
+      ((ValidatorFlow) flow.bundles).removeMember(bundle.getHeader().stream().member());
+      bundle = flow.bundles.findNextBundle();
+    }
+    return bundle;
+  }
+
+  private boolean isWithinBudget(VerifiedBundle bundle) {
+    return !budget.isExhausted(bundle.getHeader().stream().member());
+  }
+
+  private void scheduleTurn(ScheduledFlow flow, double validatorWeight, PriorityQueue<Turn> turns) {
+    VerifiedBundle bundle = findReadyBundle(flow);
     if (bundle != null) {
       long cost = Cost.computeBundleCost(bundle);
       double weight =

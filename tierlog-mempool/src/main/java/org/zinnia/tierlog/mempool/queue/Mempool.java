@@ -11,6 +11,7 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
+import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.mempool.flow.Pacer;
 import org.zinnia.tierlog.protocol.Limits;
@@ -40,6 +41,7 @@ public final class Mempool {
   private final Lane lane;
   private final LoadMeter load;
   private final BatchedSequences sequences;
+  private final ExecutionBudget budget;
   private final BundleQueue queue;
   private final CreditGrants grants;
   private final InclusionDeadline inclusionDeadline;
@@ -58,7 +60,9 @@ public final class Mempool {
       Outbox outbox,
       Epoch epoch,
       Lane lane,
+      List<Lane> allLanes,
       LoadMeter load,
+      ExecutionBacklog backlog,
       StreamCounters counters) {
     ValidatorSet committee = lane.getCommittee();
     this.clock = clock;
@@ -67,7 +71,8 @@ public final class Mempool {
     this.lane = lane;
     this.load = load;
     this.sequences = new BatchedSequences(counters);
-    this.queue = new BundleQueue(sequences, load, committee.getSize());
+    this.budget = new ExecutionBudget(clock, epoch.getTiming(), lane, allLanes, backlog, counters);
+    this.queue = new BundleQueue(sequences, load, budget, committee.getSize());
     this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load, epoch.getTiming());
     this.inclusionDeadline =
         new InclusionDeadline(clock, outbox, epoch.getTiming(), lane, load, counters);
@@ -102,7 +107,10 @@ public final class Mempool {
     } else if (route == Route.ESCALATED) {
       inclusionDeadline.addBundle(sender, bundle);
     } else if (route == Route.ENTRY || route == Route.CREDIT_REQUEST) {
-      Route nextRoute = throughputWatch.tryWatchBundle(bundle) ? Route.WATCHED : Route.MEMBER;
+      boolean isWatched =
+          !budget.isOmissionExcused(bundle.getHeader().stream().member())
+              && throughputWatch.tryWatchBundle(bundle);
+      Route nextRoute = isWatched ? Route.WATCHED : Route.MEMBER;
       outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), nextRoute, bundle);
     }
   }
@@ -153,8 +161,15 @@ public final class Mempool {
 
   /** Returns whether the leader has missed the inclusion deadline of a bundle, or is too slow. */
   public boolean pollInclusion() {
+    inclusionDeadline.removeMembers(budget::isOmissionExcused);
+    throughputWatch.removeMembers(budget::isOmissionExcused);
     boolean isOverdue = inclusionDeadline.pollDemand(leader);
     return throughputWatch.pollSlowness(inclusionDeadline.getDemand()) || isOverdue;
+  }
+
+  /** Returns whether no member of the held {@code batch} is far beyond its execution budget. */
+  public boolean mayCertify(ProposalRef batch) {
+    return budget.mayCertify(lane.getChain().getPath(0, batch));
   }
 
   /** See {@link Pacer#isSustainingLoad}. */
@@ -183,6 +198,7 @@ public final class Mempool {
   }
 
   private void onOrdered(ProposalRef tip) {
+    budget.onOrdered();
     pacer.onOrdered(tip.height(), clock.getNowMs());
     if (pacer.isOverloaded(clock.getNowMs())
         && nextOverloadNotice.restartIfExpired(epoch.getTiming().targetDelayMs())) {

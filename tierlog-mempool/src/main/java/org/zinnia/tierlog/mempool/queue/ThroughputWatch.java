@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -114,6 +115,16 @@ final class ThroughputWatch {
         new WatchedBundle(
             header, cost, clock.getNowMs(), now, Math.max(0, precedingMs) + cost / rate));
     return true;
+  }
+
+  /** Forgets the bundles of members that the leader need not serve now. */
+  void removeMembers(IntPredicate isExcused) {
+    if (bundles.isEmpty() || costsByMember.keySet().stream().noneMatch(isExcused::test)) {
+      return;
+    }
+    bundles.removeIf(bundle -> isExcused.test(bundle.header().stream().member()));
+    batchedBundles.removeIf(bundle -> isExcused.test(bundle.header().stream().member()));
+    removeBatchedBundles();
   }
 
   void onViewChange() {

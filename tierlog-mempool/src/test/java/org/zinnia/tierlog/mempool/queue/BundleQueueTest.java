@@ -13,7 +13,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
+import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.service.StreamCounters;
+import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -27,7 +30,19 @@ class BundleQueueTest {
   private final StreamCounters counters = new StreamCounters(Map.of());
   private final LoadMeter load =
       new LoadMeter(new StepClock(0, 0), cluster.getEpoch().getTiming(), 16, 4);
-  private final BundleQueue queue = new BundleQueue(new BatchedSequences(counters), load, 4);
+  private final BundleQueue queue =
+      new BundleQueue(new BatchedSequences(counters), load, createUnmeasuredBudget(), 4);
+
+  private ExecutionBudget createUnmeasuredBudget() {
+    LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
+    return new ExecutionBudget(
+        fixture.clock,
+        cluster.getEpoch().getTiming(),
+        fixture.lanes.getFirst(),
+        fixture.lanes,
+        new ExecutionBacklog(fixture.clock),
+        counters);
+  }
 
   @Test
   void aFloodingMemberIsRefusedWhileAnotherIsAdmittedAndServedInTheNextBatch() {
