@@ -42,3 +42,4 @@ truncated instruction ran through the test kit, whose shallow stack made it pass
 `ExecutionBudgetTest` covers the second fix. It replaces the expected failure for a one-byte instruction, which pinned a charge by bytes, and has one for the open case. A lying leader and the entry replica's refusal were not observed on real processes.
 
 **Cost.** A valid instruction's fields are read twice, and each run reads two clocks twice; not measured. 120,000/s was not run, and a test only models it. Under a jar, a quiet member's burst starts with about 900 instructions, or one bundle.
+An honest 15,000/s on 8 members and those 4 cores was all saved, with a p99 of 4.9 and 6.1 s, against 8.0 and 10.7 s on an earlier commit. The machine's other load varied too much to read a gain or a cost from that.
