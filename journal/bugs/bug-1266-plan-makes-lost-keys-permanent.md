@@ -13,3 +13,5 @@ A file that claims the gap and does not reduce it no longer keeps a standby from
 **Tests.** `PrunedKeysTest.aCheckpointFromBeforeAPlanRepairsAGap` and `.aTableFromBeforeAPlanRepairsTheGapOfALaterCheckpoint` failed before the fix.
 
 **Cost.** A table with a gap reads such a file at each update, until it is deleted. Not measured.
+
+**On real processes.** The tester's script held unchanged in all three modes, in one run each.

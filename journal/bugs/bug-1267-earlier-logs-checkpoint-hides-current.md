@@ -9,3 +9,5 @@ Fixed. **Found by** an independent model tester, on real processes. The old file
 **Test.** `PrunedKeysTest.aCheckpointOfAnEarlierLogDoesNotHideTheWritersFromAStandby` failed before the fix.
 
 **Cost.** One commit for each higher file. One whose index the log passes during a checkpoint hides the writer's until the next.
+
+**On real processes.** The tester's script held unchanged, in one run.

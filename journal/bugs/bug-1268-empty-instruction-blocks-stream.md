@@ -12,3 +12,5 @@ The program repeated both payments, and the second one and all later submissions
 **What remains.** It remembers the last 16,384 of each stream. If only an empty instruction is missing, `submit` throws, and says to connect again.
 
 **Test.** `RevokedBundleTest.aRetryAlsoRepeatsTheEmptyInstructionsBesideIt` timed out in both cases before the fix. **Cost.** An ordinary retry sends its empty neighbours too. Not measured.
+
+**On real processes.** The tester's script held unchanged in both modes, in one run each.
