@@ -7,6 +7,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In one later run, with a heap that rows had filled, none ended there |
 | Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none |
 | Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun |
+| Gateway | A plan that drops the record of a `new_key_prefix` should give 410 to repeated requests under that prefix. Signed keys are restored before a checkpoint that has their index, so a key that another gateway has confirmed could get 410. `findHorizonAbove` takes a timeout for "not pruned", so a stall during a rebuild may skip records that `keys/previous` has |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
 
 ## Gaps in the tests

@@ -13,7 +13,7 @@ A replica that keeps those disks could give a client the discarded log's outcome
 | Before version 3, a nonce that commits in an epoch disproves a boundary of that epoch which was known earlier | `DiscardedBoundaryTest.theResumedLogsBoundariesWinAfterAPlanWithoutTerms` |
 | A chain that is joined from both logs gives way to a correct replica's once a boundary does not fit it | [Bug 1260](bug-1260-joined-chain-stops-client.md) |
 
-The first fix assumes that the discarded log's clocks were not ahead of the later log's. Only the verifiers have been run against data of a real plan of 0.2.0: `verify` of 0.4.0 printed `settled` for a payment that lacked funds, and this build refuses that file.
+The first fix assumes that the discarded log's clocks were not ahead of the later log's. Only the verifiers have been run against data of a real plan of 0.2.0: `verify` of 0.4.0 printed `settled` for a payment that lacked funds, and this build refuses that file. The command that its message names then wrote a valid receipt from that cluster, whose log had grown.
 
 **A wrong guess.** A plan between two reads of one gateway request was listed as open. Its expected failure restored a backup without a term under version 5, which no replica does.
 A gateway serves nothing before version 4, and only replicas of 0.2.0 start no term. `RecoveryPlanRequestTest.servesNoClusterInWhichAPlanMayStartNoTerm` replaces that test.
