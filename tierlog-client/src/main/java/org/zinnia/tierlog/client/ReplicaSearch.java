@@ -13,7 +13,10 @@ final class ReplicaSearch {
 
   ReplicaSearch(ClusterAccess cluster) {
     this.cluster = cluster;
-    this.rounds = new ProbeRounds(cluster.getRanking());
+    this.rounds =
+        new ProbeRounds(
+            cluster.getRanking(),
+            cluster.getConfiguration().computeEffectiveParameters().resendTimeoutMs());
   }
 
   /** Returns the replica. The future never fails, and never completes within this call. */

@@ -21,6 +21,7 @@ final class ScriptedSubmitTransport implements SubmitTransport {
 
   final List<SentBundle> sentBundles = new ArrayList<>();
   final List<Integer> entryReplicas = new ArrayList<>();
+  final Set<Integer> probedReplicas = new HashSet<>();
   final Set<Integer> silentReplicas = new HashSet<>();
 
   final Set<Integer> deposedReplicas = new HashSet<>();
@@ -58,8 +59,12 @@ final class ScriptedSubmitTransport implements SubmitTransport {
   }
 
   ScriptedSubmitTransport(ReplicaRanking ranking) {
+    this(ranking, TIMEOUT_MS);
+  }
+
+  ScriptedSubmitTransport(ReplicaRanking ranking, int timeoutMs) {
     this.ranking = ranking;
-    this.failover = new SubmitFailover<>(this, ranking, 0, TIMEOUT_MS);
+    this.failover = new SubmitFailover<>(this, ranking, 0, timeoutMs);
   }
 
   void runFor(long durationMs) {
@@ -140,6 +145,7 @@ final class ScriptedSubmitTransport implements SubmitTransport {
 
   @Override
   public void probeReplica(int replica, Consumer<SubmitTransport.Health> onHealthy) {
+    probedReplicas.add(replica);
     scheduleAnswer(
         replica,
         ROUND_TRIP_MS,

@@ -44,6 +44,14 @@ public record EngineConfig(
     return !isTopLayer();
   }
 
+  /**
+   * Returns whether proposals may overlap. A packed lane's round is late only when the machine is
+   * short of CPU, and each further batch would add its fixed cost on every replica.
+   */
+  boolean pipelinesProposals() {
+    return isTopLayer() || !Parameters.isPackedInterval(proposalIntervalMs);
+  }
+
   int baseTimeoutMs() {
     return isTopLayer() ? timing.blockTimeoutMs() : timing.laneTimeoutMs();
   }

@@ -30,6 +30,9 @@ final class ProposalPacer {
 
   /** Returns whether a proposal may leave now. If not, it asks for a poll when one may. */
   boolean isProposalDue(int uncertifiedCount) {
+    if (uncertifiedCount > 0 && !config.pipelinesProposals()) {
+      return false;
+    }
     int intervalMs = computeIntervalMs();
     int slowIntervalMs = Math.max(intervalMs, config.proposalIntervalMs());
     int window = computeWindow(intervalMs);

@@ -61,6 +61,28 @@ class ProposalPacerTest {
     assertThat(blockCount).isEqualTo(7);
   }
 
+  /** Bug 74: each further batch delayed the late certificates of all lanes. */
+  @Test
+  void aPackedLaneProposesNothingWhileACertificateIsLate() {
+    SigningCluster cluster = new SigningCluster(4, 1);
+    Parameters parameters = Parameters.derive(154, 32.0 / 300, 12).scaleForMembers(300);
+    ProposalPacer lanePacer =
+        new ProposalPacer(
+            new EngineConfig(
+                cluster.getEpoch().getCommittees().getFirst(),
+                0,
+                cluster.getVoteSigner(0),
+                parameters.laneIntervalMs(),
+                Timing.derive(parameters)),
+            clock);
+
+    lanePacer.onProposal();
+    clock.setTime(3L * parameters.laneIntervalMs(), 0);
+
+    assertThat(lanePacer.isProposalDue(1)).isFalse();
+    assertThat(lanePacer.isProposalDue(0)).isTrue();
+  }
+
   private void runOneSecond(int roundMs) {
     blockCount = 0;
     delayedCertificateCount = 0;

@@ -195,7 +195,9 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               lifecycle,
               () -> clockReference.followReplica(protocol)));
       fileCheck = addResource(new FileCheckThread(store, disk, lifecycle));
-      addResource(new ScrubThread(store, lifecycle));
+      addResource(
+          new ScrubThread(
+              store, () -> protocol.getStatus().caughtUpAtMs() != Long.MIN_VALUE, lifecycle));
       addResource(new PruneThread(store, epochs, workers.getStateTransfer(), lifecycle));
       ArchiveConfig archive = config.archive();
       archiver =

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.server;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.storage.Scrub;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -13,25 +14,25 @@ import org.zinnia.tierlog.storage.SegmentStore;
  * after the previous has ended.
  */
 final class ScrubThread implements AutoCloseable {
-  /** The first seconds belong to the replay of the log and to the backlog of an outage. */
-  private static final long START_DELAY_MS = 10_000;
-
   private static final long PAUSE_STEPS = TimeUnit.DAYS.toMillis(1) / ScrubRate.STEP_INTERVAL_MS;
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("scrub").daemon().factory());
   private final SegmentStore store;
+  private final BooleanSupplier hasCaughtUp;
+  private final ScrubDelay delay = new ScrubDelay();
   private final ScrubRate rate = new ScrubRate();
   private @Nullable Scrub scrub;
   private long remainingPauseSteps;
 
-  ScrubThread(SegmentStore store, Lifecycle lifecycle) {
+  ScrubThread(SegmentStore store, BooleanSupplier hasCaughtUp, Lifecycle lifecycle) {
+    this.hasCaughtUp = hasCaughtUp;
     this.store = store;
     var _ =
         thread.scheduleWithFixedDelay(
             lifecycle.guardTask("the scrub", this::runStep),
-            START_DELAY_MS,
+            ScrubRate.STEP_INTERVAL_MS,
             ScrubRate.STEP_INTERVAL_MS,
             TimeUnit.MILLISECONDS);
   }
@@ -44,6 +45,9 @@ final class ScrubThread implements AutoCloseable {
 
   private void runStep() {
     long stepBytes = rate.computeStepBytes(store.getAppendedBytes());
+    if (!delay.countStep(hasCaughtUp.getAsBoolean())) {
+      return;
+    }
     if ((scrub == null || scrub.isStalled()) && remainingPauseSteps-- <= 0) {
       boolean isStalled = scrub != null;
       scrub = store.startScrub();

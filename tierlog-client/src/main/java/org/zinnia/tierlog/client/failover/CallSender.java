@@ -26,6 +26,9 @@ final class CallSender {
   /** In an overload, a correct replica may be a whole window of batches behind another. */
   private static final int MAX_OVERLOADED_LAG_MS = 900;
 
+  /** Both limits grow with the timeout above this one, since blocks are then further apart. */
+  private static final int BASE_TIMEOUT_MS = 2000;
+
   /** A replica that has accepted this much unanswered cost is not withholding credit. */
   private static final long SATURATED_COST = 32 << 20;
 
@@ -71,11 +74,13 @@ final class CallSender {
   }
 
   /** Returns whether the replica's own status shows it to be slower than {@code candidate}. */
-  boolean isSlowerThan(SubmitTransport.Health candidate) {
+  boolean isSlowerThan(SubmitTransport.Health candidate, long timeoutMs) {
     long maxLagMs =
-        candidate.logState() == SubmitTransport.LogState.OVERLOADED
-            ? MAX_OVERLOADED_LAG_MS
-            : MAX_LAG_MS;
+        (candidate.logState() == SubmitTransport.LogState.OVERLOADED
+                ? MAX_OVERLOADED_LAG_MS
+                : MAX_LAG_MS)
+            * Math.max(BASE_TIMEOUT_MS, timeoutMs)
+            / BASE_TIMEOUT_MS;
     return lastHealth != null
         && ((lastHealth.isRecentlyDeposed() && !candidate.isRecentlyDeposed())
             || (candidate.logState() != SubmitTransport.LogState.STALLED

@@ -91,7 +91,7 @@ final class HedgePolicy {
         candidate.logState() == SubmitTransport.LogState.OVERLOADED
             || candidate.isRecentlyDeposed();
     long unservedMs = Math.max(delay.idleMs(), delay.overtakenMs());
-    return current.isSlowerThan(candidate)
+    return current.isSlowerThan(candidate, timeoutMs)
         || (candidate.logState() != SubmitTransport.LogState.STALLED
             && (!isBusy || unservedMs >= OVERLOAD_TIMEOUT_FACTOR * timeoutMs));
   }

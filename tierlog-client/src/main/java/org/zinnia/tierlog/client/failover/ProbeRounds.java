@@ -14,12 +14,22 @@ public final class ProbeRounds {
   private static final long MIN_INTERVAL_MS = 200;
   private static final long MAX_INTERVAL_MS = 800;
 
+  /**
+   * If this many rounds fail, the whole log is probably down. Wide rounds of all clients would then
+   * cost each starting replica a handshake for every member.
+   */
+  private static final int LAST_WIDE_ROUND = 3;
+
   private final ReplicaRanking ranking;
+  private final long maxIntervalMs;
   private final BitSet probed = new BitSet();
   private long intervalMs;
   private boolean isWidening;
+  private int roundCount;
 
-  public ProbeRounds(ReplicaRanking ranking) {
+  /** {@code timeoutMs} is the cluster's resend timeout. */
+  public ProbeRounds(ReplicaRanking ranking, long timeoutMs) {
+    this.maxIntervalMs = Math.max(MAX_INTERVAL_MS, timeoutMs * 2 / 5);
     this.ranking = ranking;
   }
 
@@ -28,7 +38,7 @@ public final class ProbeRounds {
     return Math.max(MIN_INTERVAL_MS, intervalMs);
   }
 
-  /** Widens the rounds after the first, in case a whole region is down. */
+  /** Widens the second and third round, in case a whole region is down. */
   void widenRounds() {
     isWidening = true;
   }
@@ -46,12 +56,13 @@ public final class ProbeRounds {
     }
     List<Integer> remaining = ranked.stream().filter(replica -> !probed.get(replica)).toList();
     ReplicaRanking.Priority priority = ranking.getPriority(remaining.getFirst(), nowMs);
-    intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, MAX_INTERVAL_MS);
+    intervalMs = Math.clamp(2 * intervalMs, MIN_INTERVAL_MS, maxIntervalMs);
+    roundCount++;
     List<Integer> candidates =
         remaining.stream()
             .takeWhile(replica -> ranking.getPriority(replica, nowMs) == priority)
             .limit(
-                (isWidening && intervalMs > MIN_INTERVAL_MS)
+                (isWidening && roundCount > 1 && roundCount <= LAST_WIDE_ROUND)
                     ? PROBES_PER_WIDE_ROUND
                     : PROBES_PER_ROUND)
             .toList();

@@ -102,7 +102,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
     this.preferredReplica = preferredReplica;
     this.timeoutMs = timeoutMs;
     this.policy = new HedgePolicy(timeoutMs);
-    this.rounds = new ProbeRounds(ranking);
+    this.rounds = new ProbeRounds(ranking, timeoutMs);
   }
 
   /** Returns the replica that the client relies on, or the preferred one if there is no call. */
@@ -312,7 +312,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private void searchIfDue() {
     long nowMs = transport.getNowMs();
     if (!needsCandidate()) {
-      rounds = new ProbeRounds(ranking);
+      rounds = new ProbeRounds(ranking, timeoutMs);
     } else if (nowMs >= nextRoundMs) {
       ProbeRounds current = rounds;
       if (isUnreachable()) {
@@ -345,7 +345,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
       policy.onHedgeStarted();
       hedgeStartDelayMs = delay.oldestMs();
       hedgeCause =
-          policy.isStarved(delay) || (!entry.isSilent() && entry.isSlowerThan(health))
+          policy.isStarved(delay) || (!entry.isSilent() && entry.isSlowerThan(health, timeoutMs))
               ? HedgeCause.ENTRY_FAULT
               : HedgeCause.DELAY;
       hedge = openSender(replica);
@@ -399,7 +399,7 @@ public final class SubmitFailover<B extends SubmitFailover.QueuedBundle> {
   private CallSender openSender(int replica) {
     CallSender sender = new CallSender(transport, replica);
     bundles.forEach((requestId, waiting) -> sender.addBundle(requestId, waiting.bundle()));
-    rounds = new ProbeRounds(ranking);
+    rounds = new ProbeRounds(ranking, timeoutMs);
     return sender;
   }
 
