@@ -12,5 +12,6 @@ in both proofs, snapshot manifests, backfill's and followers' answers, span star
 **Why the fuzzer missed it.** Its check of accessors treats a batch as a valid variant of any proposal, and the crash needs a matching nonce and hash. It now fails on a batch in any field that is named as a block.
 
 **Tests.** Two cases of `ProofFuzzTest` failed before the fix, and so did the first seed of `MessageFuzzTest`, at a snapshot manifest.
+`freshness_answer_crashes_replica.py` holds unchanged, in one run of each mode.
 
 **Cost.** An answer to an earlier nonce now costs one check of a certificate, at most once for each query.

@@ -8,6 +8,6 @@ Fixed before any release. **Found by** an independent model tester of the fix of
 
 **Not chosen.** Dropping it on arrival. A distant voter can always be behind a correct learner, and would then never judge a leader that omits the promotion.
 
-**Test.** `PromotionPoolTest.aPrematurePromotionNeitherShadowsNorDisplacesATimelyOne` failed before the fix.
+**Test.** `PromotionPoolTest.aPrematurePromotionNeitherShadowsNorDisplacesATimelyOne` failed before the fix. `premature_promotion_deposes_leaders.py` then had no leader change in 60 s, in one run.
 
 **Cost.** None is known.
