@@ -35,3 +35,14 @@ Neither was paid, and that answer is documented once the rejection is pruned. On
 ```sh
 ./tierlog simulate --seed 910936 --members 5 --governance --observers --disk-loss --trace
 ```
+
+## Seeds with observers, governance and disk loss, after the fix of bug 1178
+
+| Members | Seeds | Result |
+|---|---|---|
+| 4 | 2,830 from 1000000 | All held. The first 2,500 ran before the fix of bug 1237 |
+| 5 | 800 from 1010000 | Seed 1010632 reported a stall, as it does on `0a37ed40` |
+| 8 | 150 from 1020000 | All held |
+
+In seed 1010632, a removal committed just after two disks were emptied, and left three trusted disks of five. The simulated operators had decided before it that no plan was needed.
+They now decide again if the voters have changed, and the seed holds with one plan.

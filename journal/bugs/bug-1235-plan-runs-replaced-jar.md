@@ -17,3 +17,5 @@ A faulty migration that did not throw ran silently.
 **Test.** `CarriedChangesTest.anUpgradeThatARetroactiveOneHasReplacedIsNotCarried`.
 
 **Cost.** Such a backup needs `--give-up-changes`, which also drops the later changes until they are repeated.
+
+**On real processes,** the tester's script for the throwing migration now stops at that refusal of `propose`. The other two scripts were not run again.

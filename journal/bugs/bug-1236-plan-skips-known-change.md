@@ -12,3 +12,5 @@ The revocation itself cannot be carried, since its signatures cover the configur
 **Test.** `CarriedChangesTest.aKnownRevocationThatCannotFollowTheBackupsNeedsConsent`.
 
 **Cost.** Such a backup needs that option.
+
+**On real processes,** the tester's script now stops at that refusal of the second `propose`.

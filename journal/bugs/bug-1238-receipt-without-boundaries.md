@@ -11,3 +11,5 @@
 **Test.** `CarriedChangesTest.aSignerLearnsOfAChangeFromAReceiptWithoutBoundaries`.
 
 **Cost.** None.
+
+**On real processes,** the tester's unchanged script held in one run.

@@ -45,6 +45,12 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
           checked.summary().absentPromotedSites().isEmpty()
               ? ""
               : ". " + checked.summary().describeAbsentSites();
+      if (!checked.plan().listRemovedMembers().isEmpty()) {
+        errorSuffix +=
+            ". The replicas first backfill the history of the removed members "
+                + checked.plan().listRemovedMembers()
+                + ", as /readyz shows";
+      }
       replicas.createPlanner(output).checkPlan(certificate.statement());
       if (certificate.statement().carried() != null) {
         replicas.checkNextKeys(certificate);

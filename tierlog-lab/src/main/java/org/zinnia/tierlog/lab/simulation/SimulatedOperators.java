@@ -55,11 +55,13 @@ final class SimulatedOperators {
    */
   boolean recoverTopLayer() {
     List<Machine> machines = listVoters();
-    boolean needsPlan =
-        machines.stream().filter(machine -> machine.createRecoveryReport().isDiskTrusted()).count()
-            < Quorums.getQuorum(machines.size());
+    boolean needsPlan = lacksTrustedQuorum(machines);
     if (waitUntilAll(ReplicaStatus::isActive)) {
       return false;
+    }
+    if (!listVoters().equals(machines)) {
+      // A change that was in flight may have taken the vote from a trusted disk.
+      needsPlan |= lacksTrustedQuorum(listVoters());
     }
     if (needsPlan) {
       submitPlan(signPlan());
@@ -85,6 +87,11 @@ final class SimulatedOperators {
             .filter(machine -> configuration.hasNode(configuration.getNodeId(machine.getSiteId())))
             .toList();
     return carryChanges(signPlan(reporters).statement(), cluster.getEpochs());
+  }
+
+  private static boolean lacksTrustedQuorum(List<Machine> voters) {
+    return voters.stream().filter(machine -> machine.createRecoveryReport().isDiskTrusted()).count()
+        < Quorums.getQuorum(voters.size());
   }
 
   private List<Machine> listRunningMachines() {
