@@ -50,6 +50,7 @@ final class HistoryExecutor {
   private final LogStore log;
   private final ExecutionStore store;
   private final Supplier<StateMachine> machineFactory;
+  private final BlockRunner runner;
 
   /** By base height: how far execution has gone from the span's snapshot. */
   private final Map<Long, Long> reachedHeights = new HashMap<>();
@@ -79,11 +80,16 @@ final class HistoryExecutor {
   private final AtomicLong executedCount = new AtomicLong();
 
   HistoryExecutor(
-      Genesis genesis, LogStore log, ExecutionStore store, Supplier<StateMachine> machineFactory) {
+      Genesis genesis,
+      LogStore log,
+      ExecutionStore store,
+      Supplier<StateMachine> machineFactory,
+      BlockRunner runner) {
     this.genesis = genesis;
     this.log = log;
     this.store = store;
     this.machineFactory = machineFactory;
+    this.runner = runner;
   }
 
   /** Executes one block, and returns false if none is both due and stored. */
@@ -244,7 +250,8 @@ final class HistoryExecutor {
   private void startExecutor(long baseHeight, long lastHeight, boolean isRepair) {
     // Releases the earlier state before the next one is allocated.
     executor = null;
-    executor = new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {});
+    executor =
+        new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {}, runner);
     executor.storeOutcomes(lastHeight);
     isRepairing = isRepair;
     eventRepair = null;

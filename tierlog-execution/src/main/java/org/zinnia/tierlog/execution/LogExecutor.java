@@ -54,24 +54,35 @@ public final class LogExecutor implements StateTransfer {
       ExecutionStore store,
       Supplier<StateMachine> machineFactory,
       Consumer<StateSummary> summaryListener) {
-    this(genesis, log, store, machineFactory, summaryListener, BlockRunner.DIRECT);
+    this(
+        genesis,
+        log,
+        store,
+        machineFactory,
+        summaryListener,
+        BlockRunner.DIRECT,
+        BlockRunner.DIRECT);
   }
 
-  /** Creates an executor whose {@code runner} runs the blocks of the last span. */
+  /**
+   * Creates an executor whose {@code runner} runs the blocks of the last span, and whose {@code
+   * historyRunner} runs old ones.
+   */
   public LogExecutor(
       Genesis genesis,
       LogStore log,
       ExecutionStore store,
       Supplier<StateMachine> machineFactory,
       Consumer<StateSummary> summaryListener,
-      BlockRunner runner) {
+      BlockRunner runner,
+      BlockRunner historyRunner) {
     this.genesis = genesis;
     this.runner = runner;
     this.log = log;
     this.store = store;
     this.machineFactory = machineFactory;
     this.summaryListener = summaryListener;
-    this.history = new HistoryExecutor(genesis, log, store, machineFactory);
+    this.history = new HistoryExecutor(genesis, log, store, machineFactory, historyRunner);
     this.live = createExecutor(log.getSpans().getLast().baseHeight());
   }
 

@@ -44,7 +44,8 @@ class HistoryExecutorTest {
               };
             });
     HistoryExecutor executor =
-        new HistoryExecutor(null, (LogStore) store, (ExecutionStore) store, null);
+        new HistoryExecutor(
+            null, (LogStore) store, (ExecutionStore) store, null, BlockRunner.DIRECT);
     assertThat(executor.executeNextBlock()).isFalse();
     queryCount = 0;
     assertThat(executor.executeNextBlock()).isFalse();

@@ -22,9 +22,9 @@ import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
  * Keeps a block that ends the process, as by exhausting the heap, from doing so at every start. The
  * replica must stay up, so that governance can replace the application.
  *
- * <p>A marker file exists while the replica executes one of its first blocks. A start that finds
- * the file deletes it. A kill leaves the same file, so a block is refused only once it has ended
- * two processes, and only for a delay, which grows with each further one.
+ * <p>A marker file exists while the replica executes one of its first blocks, or an older one. A
+ * start that finds the file deletes it. A kill leaves the same file, so a block is refused only
+ * once it has ended two processes, and only for a delay, which grows with each further one.
  */
 final class CrashLoopGuard implements BlockRunner {
   private static final String FILE_NAME = "executing-height";
@@ -89,10 +89,32 @@ final class CrashLoopGuard implements BlockRunner {
     return true;
   }
 
+  /**
+   * Returns the runner of old blocks, which stay on the caller's thread. They wait while any block
+   * is refused, since the marker counts the crashes of only one.
+   */
+  BlockRunner getHistoryRunner() {
+    return new BlockRunner() {
+      @Override
+      public boolean isDeferred(long height) {
+        return retryAtNs.isPresent();
+      }
+
+      @Override
+      public void runBlock(long height, Runnable task, BooleanSupplier isObsolete) {
+        runGuarded(height, task);
+      }
+    };
+  }
+
   @Override
   public void runBlock(long height, Runnable task, BooleanSupplier isObsolete) {
+    runGuarded(height, () -> delegate.runBlock(height, task, isObsolete));
+  }
+
+  private void runGuarded(long height, Runnable task) {
     if (height > lastGuardedHeight) {
-      delegate.runBlock(height, task, isObsolete);
+      task.run();
       return;
     }
     // After a retroactive upgrade, the same height runs another application. Once a quorum has
@@ -107,15 +129,15 @@ final class CrashLoopGuard implements BlockRunner {
           RETRY_DELAYS.get(Math.min(crashCount - MIN_CRASH_COUNT, RETRY_DELAYS.size() - 1));
       retryAtNs = OptionalLong.of(nanoClock.getAsLong() + delay.toNanos());
       throw new ApplicationFailedException(
-          "the previous process ended while it executed this block, as it does when the application exhausts the heap; the replica tries again in %d min, or after a restart"
-              .formatted(delay.toMinutes()),
+          "the previous process ended while it executed block %d, as it does when the application exhausts the heap; the replica tries again in %d min, or after a restart"
+              .formatted(height, delay.toMinutes()),
           null);
     }
     try {
       Files.writeString(markerFile, block + " " + (block.equals(crashedBlock) ? crashCount : 0));
       // An Error ends the process, so it leaves the file.
       try {
-        delegate.runBlock(height, task, isObsolete);
+        task.run();
       } catch (RuntimeException e) {
         Files.delete(markerFile);
         throw e;

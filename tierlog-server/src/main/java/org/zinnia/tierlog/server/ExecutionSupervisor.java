@@ -69,7 +69,8 @@ final class ExecutionSupervisor implements AutoCloseable {
             summary -> protocol.queueEvent(replica -> replica.onExecuted(summary)),
             new MeasuringRunner(
                 new DeferringRunner(guard, store.getCommittedHeight(), protocol::getStatus),
-                times -> protocol.queueEvent(replica -> replica.onRunsExecuted(times))));
+                times -> protocol.queueEvent(replica -> replica.onRunsExecuted(times))),
+            guard.getHistoryRunner());
     updateInstalledJars();
   }
 
@@ -91,6 +92,8 @@ final class ExecutionSupervisor implements AutoCloseable {
   /** See {@link LogExecutor#executeNextBlock}. */
   boolean executeNextBlock() {
     boolean hasExecuted = executor.executeNextBlock();
+    // This also ends the delay of an old block, which is no failure of the executor.
+    boolean isRetryDue = guard.pollRetry();
     ExecutionFailure failure = executor.getFailure();
     if (failure == null || !lifecycle.isRunning()) {
       return hasExecuted;
@@ -103,7 +106,7 @@ final class ExecutionSupervisor implements AutoCloseable {
     boolean isNewlyCertified =
         getCertifiedHeight() >= failure.height() && retriedHeight < failure.height();
     if (isNewlyCertified
-        || guard.pollRetry()
+        || isRetryDue
         || (failure.cause().getCause() instanceof MissingJarException missing
             && hasJar(missing.getJarSha256()))) {
       retriedHeight = isNewlyCertified ? failure.height() : retriedHeight;

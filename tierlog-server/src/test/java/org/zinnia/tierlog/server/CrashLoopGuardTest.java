@@ -79,6 +79,35 @@ class CrashLoopGuardTest {
     assertRefused(startProcess(), 5);
   }
 
+  /** Bug 1300. */
+  @Test
+  void refusesAnOldBlockThatHasEndedTwoProcessesAndKeepsExecutingNewOnes() throws IOException {
+    crashInBlock(startProcess().getHistoryRunner());
+    crashInBlock(startProcess().getHistoryRunner());
+    CrashLoopGuard guard = startProcess();
+    BlockRunner historyRunner = guard.getHistoryRunner();
+    assertThat(historyRunner.isDeferred(HEIGHT)).isFalse();
+
+    assertRefused(historyRunner, 5);
+    assertThat(historyRunner.isDeferred(HEIGHT)).isTrue();
+    runBlock(guard, HEIGHT + 1);
+
+    nowNs += TimeUnit.MINUTES.toNanos(5);
+    assertThat(guard.pollRetry()).isTrue();
+    assertThat(historyRunner.isDeferred(HEIGHT)).isFalse();
+    runBlock(historyRunner, HEIGHT);
+  }
+
+  /** Otherwise a new block and an old one would reset each other's count, and end every start. */
+  @Test
+  void oldBlocksWaitWhileANewBlockIsRefused() throws IOException {
+    crashTwice();
+    CrashLoopGuard guard = startProcess();
+    assertRefused(guard, 5);
+
+    assertThat(guard.getHistoryRunner().isDeferred(HEIGHT - 1)).isTrue();
+  }
+
   @Test
   void readsTheMarkerOfAnEarlierReleaseAndIgnoresAnEmptyOne() throws IOException {
     Files.writeString(directory.resolve("executing-height"), HEIGHT + " 0");
@@ -100,7 +129,7 @@ class CrashLoopGuardTest {
   }
 
   /** Bug 1105: an error that Java code throws unwound the stack, which deleted the marker. */
-  private static void crashInBlock(CrashLoopGuard guard) {
+  private static void crashInBlock(BlockRunner guard) {
     Runnable task =
         () -> {
           throw new OutOfMemoryError("too large to fit in a String");
@@ -109,13 +138,13 @@ class CrashLoopGuardTest {
         .isInstanceOf(OutOfMemoryError.class);
   }
 
-  private static void runBlock(CrashLoopGuard guard, long height) {
+  private static void runBlock(BlockRunner guard, long height) {
     AtomicBoolean hasRun = new AtomicBoolean();
     guard.runBlock(height, () -> hasRun.set(true), () -> false);
     assertThat(hasRun).isTrue();
   }
 
-  private static void assertRefused(CrashLoopGuard guard, int delayMin) {
+  private static void assertRefused(BlockRunner guard, int delayMin) {
     assertThatThrownBy(() -> runBlock(guard, HEIGHT))
         .isInstanceOf(ApplicationFailedException.class)
         .hasMessageContaining("tries again in " + delayMin + " min");

@@ -145,10 +145,15 @@ final class EventCopies {
         && leaf.previous().leafCount() == previous.previous().leafCount() + 1;
   }
 
+  /** Returns whether the file that takes further groups has lost bytes, or has been deleted. */
+  boolean isOpenFileTruncated() {
+    return groupCount < EventFile.MAX_GROUPS && getFile(lastFileNumber).isShorterThan(byteCount);
+  }
+
   private Group writeGroup(List<FeedLeaf> leaves) {
     if (groupCount == EventFile.MAX_GROUPS
         || byteCount >= EventFile.TARGET_BYTES
-        || getFile(lastFileNumber).isShorterThan(byteCount)) {
+        || isOpenFileTruncated()) {
       lastFileNumber++;
       groupCount = 0;
       byteCount = EventFile.FIRST_GROUP_OFFSET;

@@ -45,6 +45,9 @@ final class EventFiles implements EventStore {
 
   private @Nullable EventScan scan;
 
+  /** Whether {@link #scan} may have read a file before its truncation. This object guards it. */
+  private boolean isScanObsolete;
+
   /** The files in a catalog that the last scan has not found. */
   private volatile Set<FilePart> absentParts = Set.of();
 
@@ -112,11 +115,20 @@ final class EventFiles implements EventStore {
             .sorted(Comparator.comparingInt(leaf -> leaf.batch().member()))
             .toList();
     if (!missing.isEmpty()) {
+      if (copies.isOpenFileTruncated()) {
+        reportTruncation();
+      }
       copies.writeLeaves(missing);
       disk.syncDirectory();
       coverage.addLeaves(0, missing);
       sync();
     }
+  }
+
+  /** A truncated file is still present, so {@link #checkFiles} would not notice its loss. */
+  private synchronized void reportTruncation() {
+    isScanObsolete = true;
+    coverage.requestScan();
   }
 
   @Override
@@ -144,6 +156,7 @@ final class EventFiles implements EventStore {
     synchronized (scanLock) {
       if (scan == null) {
         synchronized (this) {
+          isScanObsolete = false;
           coverage.startScan();
           scan = new EventScan(disk, catalog.getHeights(), copies);
         }
@@ -153,6 +166,9 @@ final class EventFiles implements EventStore {
         synchronized (this) {
           absentParts = scan.getAbsentParts();
           coverage.finishScan(scan.getFoundBatches());
+          if (isScanObsolete) {
+            coverage.requestScan();
+          }
         }
         scan = null;
       }
@@ -297,11 +313,15 @@ final class EventFiles implements EventStore {
           coverage.addLeaves(height, leaves);
           return;
         }
+        if (file != null && !catalog.containsHeight(file.part().number())) {
+          file = null;
+        } else if (file != null && file.isShorterThan(byteCount)) {
+          reportTruncation();
+          file = null;
+        }
         if (file == null
             || groupCount == EventFile.MAX_GROUPS
-            || byteCount >= EventFile.TARGET_BYTES
-            || !catalog.containsHeight(file.part().number())
-            || file.isShorterThan(byteCount)) {
+            || byteCount >= EventFile.TARGET_BYTES) {
           file = new EventFile(disk, height);
           groupCount = 0;
           byteCount = EventFile.FIRST_GROUP_OFFSET;

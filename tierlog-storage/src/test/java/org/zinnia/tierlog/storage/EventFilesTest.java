@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -168,6 +169,52 @@ class EventFilesTest {
     store.checkFiles();
 
     assertThat(store.getGaps().isScanDue()).isTrue();
+  }
+
+  /** Bug 1301: the appender moved to a new file, but requested no scan. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noticesTheTruncationOfTheFileThatIsBeingAppendedTo(boolean isScanRunning) {
+    // An older file keeps the scan from ending in its first step.
+    executeBlocks(0, 5);
+    EventStore.Writer writer = store.openWriter(5);
+    for (int height = 6; height <= 20; height++) {
+      if (height == 9) {
+        if (isScanRunning) {
+          store.createScrubPart().checker().checkItem(0);
+        }
+        truncateLastFile("events-\\d+");
+      }
+      List<MerkleAccumulator> feed = feeds.get(height);
+      writer.appendEvents(
+          height, leaves.get(height), MEMBER_COUNT, member -> feed.get(member).leafCount());
+    }
+
+    finishScan();
+
+    assertThat(store.getGaps().ranges()).isNotEmpty();
+  }
+
+  /** Bug 1301, for the files of restored batches. */
+  @Test
+  void noticesTheTruncationOfTheFileOfCopiesThatIsBeingAppendedTo() {
+    store.restoreBatches(leaves.subList(0, 10).stream().flatMap(List::stream).toList());
+    truncateLastFile("event-copies-\\d+");
+
+    store.restoreBatches(leaves.subList(10, 20).stream().flatMap(List::stream).toList());
+    finishScan();
+
+    assertThat(store.getGaps().ranges()).isNotEmpty();
+  }
+
+  private void truncateLastFile(String namePattern) {
+    String name =
+        disk.listFiles().stream()
+            .filter(file -> file.matches(namePattern))
+            .max(Comparator.naturalOrder())
+            .orElseThrow();
+    disk.deleteFile(name);
+    disk.openFile(name).close();
   }
 
   /** Bug 1221, for the files of restored batches. */
