@@ -93,7 +93,8 @@ final class GovernanceAdmission {
     GovernanceRecord record = query.keyRotation();
     if (record != null) {
       // A sender with a slower clock is not at fault for a record that has expired here.
-      if (record.proposal().expiresAtMs() < clock.getWallClockMs()) {
+      if (record.proposal().expiresAtMs() < clock.getWallClockMs()
+          || services.misbehavior().hasMisbehaved(sender)) {
         return;
       }
       String fault = record.findFault(epoch, clock.getWallClockMs());

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.LogStore;
+import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.PrunedStart;
 import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.execution.LogExecutor;
@@ -26,6 +27,7 @@ import org.zinnia.tierlog.execution.StateMachine;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 import org.zinnia.tierlog.ledger.SettlementLedger;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -214,6 +216,62 @@ class RetentionTest {
                     () ->
                         machines.stream().allMatch(own -> own.getStatus().missingBlockCount() == 0),
                     RETENTION_S * 1000 * 3 / 4))
+        .isTrue();
+  }
+
+  /** Bug 1310: a claim of blocks that its sender never supplied blocked the horizon. */
+  @Test
+  void aFalseClaimOfPrunedBlocksDoesNotBlockTheHorizonOfTheOnlyCompletePeer() {
+    AtomicBoolean isBackfillStalled = new AtomicBoolean(true);
+    ServerHooks hooks =
+        new ServerHooks() {
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return !(isBackfillStalled.get()
+                && message.getMessage() instanceof PeerMessage.Sync(SyncMessage answer)
+                && (answer instanceof SyncMessage.Blocks
+                    || answer instanceof SyncMessage.BaseAnswer));
+          }
+        };
+    ServerHooks falseClaims =
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            return (members, message) ->
+                network.multicast(
+                    members,
+                    message instanceof PeerMessage.Sync(SyncMessage.BaseAnswer answer)
+                        ? new PeerMessage.Sync(
+                            new SyncMessage.BaseAnswer(answer.request(), null, 1, null))
+                        : message);
+          }
+        };
+    // The period is long enough that the emptied replicas do not prune by themselves.
+    ClusterSpec spec = createSpec();
+    SnapshotCluster behind =
+        new SnapshotCluster(
+            spec.withParameters(spec.parameters().withRetentionS(90L))
+                .withMachine(1, new ClusterSpec.MachineSpec(1, hooks, true))
+                .withMachine(2, new ClusterSpec.MachineSpec(2, hooks, true))
+                .withMachine(3, new ClusterSpec.MachineSpec(3, falseClaims, true)),
+            1);
+    Scheduler scheduler = behind.cluster.getScheduler();
+    assertThat(
+            scheduler.runUntil(() -> behind.getMachine(0).getLog().getHorizonHeight() > 0, 180_000))
+        .isTrue();
+    List<Machine> machines = List.of(behind.getMachine(1), behind.getMachine(2));
+    for (Machine machine : machines) {
+      machine.wipeDisk();
+      machine.startProcess();
+      behind.waitUntilActive(machine);
+    }
+
+    isBackfillStalled.set(false);
+
+    assertThat(
+            scheduler.runUntil(
+                () -> machines.stream().allMatch(own -> own.getStatus().missingBlockCount() == 0),
+                60_000))
         .isTrue();
   }
 

@@ -457,7 +457,7 @@ public final class Backfill {
 
   private void onStall(SpanExtender stalled) {
     if (stalledHeight <= store.getHorizonHeight()) {
-      horizonFetcher.startRound(stalled.getHeight() + 1);
+      horizonFetcher.startStallRound(stalled.getHeight() + 1);
     }
     stalledHeight = stalled.getTargetHeight();
     sources.acceptAnswer();

@@ -39,6 +39,12 @@ import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 final class HorizonFetcher {
   private static final int COMPLETION_POLL_MS = 2;
 
+  /**
+   * After this many rounds at one height, a peer's claim of skipped blocks is ignored. Backfill and
+   * its sweep have asked every peer for those blocks between any two of them.
+   */
+  private static final int MAX_DISPUTED_ROUNDS = 3;
+
   private enum StepResult {
     PENDING,
     INCOMPLETE,
@@ -60,6 +66,9 @@ final class HorizonFetcher {
   private boolean isRoundExtended;
 
   private long minHeight;
+
+  /** How many rounds in a row a stall of backfill below {@link #minHeight} has started. */
+  private int stalledRoundCount;
 
   /** Whether the round also takes a base below the store's horizon, or the genesis. */
   private boolean acceptsLowerBase;
@@ -94,11 +103,17 @@ final class HorizonFetcher {
     this.sources = sources;
   }
 
+  /** Looks for a horizon of at least {@code height}, whose block no peer has supplied. */
+  void startStallRound(long height) {
+    stalledRoundCount = height == minHeight ? stalledRoundCount + 1 : 1;
+    startRound(height);
+  }
+
   /**
    * Starts to look for a horizon of at least {@code height}, unless the log has never had a
    * retention period.
    */
-  void startRound(long height) {
+  private void startRound(long height) {
     Epoch latest = epochs.getLatestEpoch();
     if (LongStream.rangeClosed(0, latest.getNumber())
         .anyMatch(epoch -> epochs.getEpoch(epoch).getParameters().retentionS() != null)) {
@@ -116,6 +131,7 @@ final class HorizonFetcher {
    */
   void startRepairRound(boolean mayRebuild) {
     boolean isLowerBaseDue = mayRebuild && hasAskedForHigherBase;
+    stalledRoundCount = 0;
     startRound(isLowerBaseDue ? 1 : store.getHorizonHeight());
     acceptsLowerBase = isLowerBaseDue;
     hasAskedForHigherBase = !isLowerBaseDue;
@@ -200,8 +216,8 @@ final class HorizonFetcher {
 
   /**
    * Returns whether a horizon at {@code height} skips nothing, or a correct peer has pruned that
-   * far, or a quorum has none of the skipped blocks and no peer claims one. The last holds when one
-   * archive has restored the whole cluster.
+   * far, or a quorum has none of the skipped blocks and no peer that claims one may still supply
+   * it. The last holds when one archive has restored the whole cluster.
    */
   private boolean isConfirmed(long height) {
     List<Integer> voters = listVoters();
@@ -212,11 +228,14 @@ final class HorizonFetcher {
             .map(SyncMessage.BaseAnswer::horizon)
             .filter(horizon -> horizon != null && horizon.getHeight() >= height)
             .count();
+    long lackingCount = answers.stream().filter(answer -> answer.nextHeight() > height).count();
+    boolean isDisputed =
+        stalledRoundCount <= MAX_DISPUTED_ROUNDS
+            && answersByPeer.values().stream().anyMatch(answer -> answer.nextHeight() <= height);
     int ownCount = voters.contains(self.getAsInt()) ? 1 : 0;
     return height <= store.getHorizonHeight()
         || prunedCount > Quorums.getFaultTolerance(voters.size())
-        || (answers.size() + ownCount >= Quorums.getQuorum(voters.size())
-            && answersByPeer.values().stream().allMatch(answer -> answer.nextHeight() > height));
+        || (lackingCount + ownCount >= Quorums.getQuorum(voters.size()) && !isDisputed);
   }
 
   private List<Integer> listVoters() {
