@@ -6,8 +6,11 @@
 
 **Fix.** A command signs on another thread, and fails after `--timeout-s` (`TimedSigner`). Gateways and `--follow` still wait. `PinRejection` remembers the PIN file's identity and modification time, and `status` keeps those beside its metrics file.
 
-**What remains.** In a program of the SDK, a failing HSM still holds the event loop, and with it the read timeouts (`SlowSignerTest`, expected to fail). No answer is wrong, and the client goes on once the HSM is back.
-Signing on another thread was considered and not built: a gateway's standby takes over because the writer's reads stall too, so it needs another sign of a failing HSM first.
+**In the SDK,** a failing HSM also suspended the read timeouts. `SigningMonitor` now fails a call from another thread once both it and one signature on its event loop have lasted for the read timeout. It counts one signature, not their sum,
+or a slow HSM would bring back bug 1126. Submissions are exempt, so none is reported as failed and sent afterwards. `SlowSignerTest` shows it, for a token and for a bundle. The cost, one timer for each read, was not measured.
+
+**What remains.** The HSM still holds the event loop. Clients with other keys on that loop get timeouts and no answers, and closing the context waits for the HSM.
+Signing on another thread was considered twice and not built. Cancelling and signing again rely on a bundle being signed in the task that creates it. And a gateway's standby takes over because the writer's reads stall too.
 
 **Tests.** `TimedSignerTest` and `Pkcs11SignerTest`, whose new cases were run only with the fix. `HangingHsmTest` runs a command against softhsm2, and fails without `TimedSigner`. The cost, one thread for each signature of a command with an HSM, was not measured.
 The testers' three scripts held.

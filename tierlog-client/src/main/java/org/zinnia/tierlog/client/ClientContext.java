@@ -48,6 +48,7 @@ public final class ClientContext implements AutoCloseable {
   private final ReceiptVerifier verifier;
   private final EventLoopGroup eventLoops;
   private final Map<Bytes, SslContext> tlsByCertificate = new ConcurrentHashMap<>();
+  private final Map<EventLoop, SigningMonitor> signingMonitors = new ConcurrentHashMap<>();
   private final Semaphore discoveryPermit = new Semaphore(1);
   private final Set<TierlogClient> openClients = ConcurrentHashMap.newKeySet();
   private final LongAdder failoverCount = new LongAdder();
@@ -142,6 +143,10 @@ public final class ClientContext implements AutoCloseable {
 
   EventLoop selectEventLoop() {
     return eventLoops.next();
+  }
+
+  SigningMonitor getSigningMonitor(EventLoop loop) {
+    return signingMonitors.computeIfAbsent(loop, SigningMonitor::new);
   }
 
   SslContext getTlsContext(int replica, Bytes certificate) {

@@ -32,6 +32,7 @@ final class ClusterAccess {
   private final EventLoop loop;
 
   private final Credentials credentials;
+  private final SigningMonitor signingMonitor;
   private final ReceiptVerifier verifier;
   private final ReplicaConnections connections;
   private final ReplicaRanking ranking;
@@ -62,10 +63,15 @@ final class ClusterAccess {
       ClientContext context, Credentials credentials, ConnectionHook hook, LongSupplier wallClock) {
     this.context = context;
     this.loop = context.selectEventLoop();
-
-    this.credentials = credentials;
+    this.signingMonitor = context.getSigningMonitor(loop);
+    this.credentials =
+        new Credentials(
+            credentials.clusterId(),
+            credentials.member(),
+            credentials.keyIndex(),
+            signingMonitor.wrapSigner(credentials.key()));
     this.verifier = context.getVerifier();
-    this.connections = new ReplicaConnections(context, credentials, hook, loop);
+    this.connections = new ReplicaConnections(context, this.credentials, hook, loop);
     this.ranking = new ReplicaRanking(credentials.member(), verifier.getEpochs());
     this.lease = new FreshnessLease(new ReplicaQueries(this), wallClock);
   }
@@ -76,6 +82,10 @@ final class ClusterAccess {
 
   void recordFailover() {
     context.recordFailover();
+  }
+
+  SigningMonitor getSigningMonitor() {
+    return signingMonitor;
   }
 
   Executor getExecutor() {

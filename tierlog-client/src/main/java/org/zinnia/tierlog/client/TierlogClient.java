@@ -237,7 +237,7 @@ public final class TierlogClient implements AutoCloseable {
     List<CompletableFuture<Receipt>> receipts =
         Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
     var _ =
-        runOnLoop(
+        runWithoutTimeout(
                 () ->
                     generations.admitBundle(
                         firstToken,
@@ -265,7 +265,7 @@ public final class TierlogClient implements AutoCloseable {
    * {@link #submitBundle} with a slow signer should collect its next bundle until then.
    */
   public CompletableFuture<Void> awaitQueuedWork() {
-    return runOnLoop(CompletableFuture::allOf);
+    return runWithoutTimeout(CompletableFuture::allOf);
   }
 
   /**
@@ -275,7 +275,7 @@ public final class TierlogClient implements AutoCloseable {
    * <p>The future fails if the client has streams of its own, in which this would leave gaps.
    */
   public CompletableFuture<Void> cancelBundles() {
-    return runOnLoop(
+    return runWithoutTimeout(
         () -> {
           Checks.checkState(streams.isEmpty(), "the client has streams %s, expected none", streams);
           generations.cancelBundles();
@@ -742,6 +742,13 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   <T> CompletableFuture<T> runOnLoop(Supplier<CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = runWithoutTimeout(operation);
+    cluster.getSigningMonitor().monitorRead(result, readTimeoutMs);
+    return result;
+  }
+
+  /** For the steps of submissions, which wait for as long as a signer blocks the event loop. */
+  private <T> CompletableFuture<T> runWithoutTimeout(Supplier<CompletableFuture<T>> operation) {
     if (isClosed.get()) {
       return CompletableFuture.failedFuture(TierlogException.createClosed());
     }

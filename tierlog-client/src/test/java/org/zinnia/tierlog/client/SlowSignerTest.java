@@ -8,10 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
@@ -49,10 +49,8 @@ class SlowSignerTest extends ClientTestBase {
     assertThat(statuses).doesNotContainNull();
   }
 
+  /** Bug 1061. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1061: a client signs on the event loop that runs its timeouts",
-      withExceptions = AssertionError.class)
   void aSignerThatHangsDoesNotSuspendTheReadTimeout() {
     Signer key = FakeCluster.getKeys(0).client();
     CompletableFuture<Boolean> repair = new CompletableFuture<>();
@@ -77,5 +75,46 @@ class SlowSignerTest extends ClientTestBase {
     } finally {
       repair.complete(true);
     }
+  }
+
+  /** Bug 1061. The context has one event loop, which both clients share. */
+  @Test
+  void aHangingSignatureOfABundleFailsReadsButNoSubmission() throws Exception {
+    Signer key = FakeCluster.getKeys(0).client();
+    Semaphore hsmPermit = new Semaphore(1);
+    Signer hsmKey =
+        new Signer() {
+          @Override
+          public Bytes getPublicKey() {
+            return key.getPublicKey();
+          }
+
+          @Override
+          public Bytes sign(Bytes message) {
+            hsmPermit.acquireUninterruptibly();
+            hsmPermit.release();
+            return key.sign(message);
+          }
+        };
+    TierlogClient writer = context.newClient(0, hsmKey, 3000).connect().join();
+    TierlogClient reader = newClient().setStreams(0, 0).setReadTimeoutMs(3000).connect().join();
+
+    hsmPermit.acquire();
+    Submission submission = writer.submit(Bytes.encodeUtf8("text"));
+    try {
+      while (!hsmPermit.hasQueuedThreads()) {
+        Thread.sleep(1);
+      }
+      for (CompletableFuture<?> read : List.of(writer.refreshFloor(), reader.refreshFloor())) {
+        assertThatThrownBy(() -> read.get(20, TimeUnit.SECONDS))
+            .hasCauseInstanceOf(TierlogException.class)
+            .hasMessageContaining("has not signed with the client key within 3000 ms");
+      }
+    } finally {
+      hsmPermit.release();
+    }
+
+    assertThat(submission.receipt().get().getIndex()).isZero();
+    assertThat(getTexts(reader.readRange(0, 1).get().entries())).containsExactly("text");
   }
 }
