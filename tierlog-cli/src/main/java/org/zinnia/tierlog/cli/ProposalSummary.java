@@ -51,6 +51,7 @@ record ProposalSummary(
       MemberDescriptor.checkName(leaderRegion);
     }
     proposal.verify(epoch);
+    current.checkValidAfterPromotions(current.applyProposal(proposal));
     MemberChecks.checkChanges(current, current.applyProposal(proposal), epoch.getCrypto().ed25519())
         .forEach(CertificateCheck::checkCertificate);
     ApplicationSpec application = proposal.application();

@@ -209,6 +209,51 @@ class GovernanceCommandsTest {
         .assertSuccess();
   }
 
+  /** Bug 1110: the members destroy their old keys only once they have a later backup. */
+  @Test
+  void aPlanResumesFromABackupThatPrecedesTwoUnfinishedRotations() throws Exception {
+    Receipt first = pay(connect(context, 0), 0, 1).join();
+    waitForHeight(3, first.getCheckpoint().height() + 8);
+    cluster.stopReplica(3);
+    cluster.applyChanges(prepareRotation(0));
+    cluster.waitUntilActive(0);
+    Path proposal = cluster.propose(prepareRotation(1));
+    Path approval = directory.resolve("approval");
+    cluster
+        .runGovernance(
+            "sign",
+            "--member 0 --key %s.next/vote.key --out %s %s"
+                .formatted(cluster.getKeyDirectory(0), approval, proposal))
+        .assertSuccess();
+    cluster
+        .submit(2, proposal, approval + " " + cluster.sign(proposal, List.of(1, 2)))
+        .assertSuccess();
+    List.of(0, 1, 2).forEach(cluster::stopReplica);
+    for (int member = 0; member < 3; member++) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+    }
+    for (int member : List.of(3, 2, 1, 0)) {
+      cluster.startReplica(member);
+    }
+
+    Path plan = directory.resolve("plan.json");
+    String consent = "--give-up-from-index 0 ";
+    runRecovery("propose", 3, "client", consent + "--out " + plan).assertSuccess();
+    String files = plan.toString();
+    for (int member = 0; member < 3; member++) {
+      Path signature = directory.resolve("signature-" + member);
+      runRecovery("sign", member, "vote", consent + "--out " + signature + " " + plan)
+          .assertSuccess();
+      files += " " + signature;
+    }
+    runRecovery("submit", 3, "client", consent + files).assertSuccess();
+
+    Receipt last = pay(connect(context, 0), 0, 1).join();
+    assertThat(last.getIndex()).isEqualTo(first.getIndex() + 1);
+    assertThat(context.getEpochs().getLatestEpoch().getConfiguration().number()).isEqualTo(2);
+    verifyOffline(first, last);
+  }
+
   /** Bug 1121. */
   @Test
   void anEmptiedFounderWithRotatedKeysStartsWhileOnlyALaterMemberHasTheLog() throws Exception {
@@ -422,6 +467,36 @@ class GovernanceCommandsTest {
     Receipt receipt = pay(client, 0, 1).join();
     assertThat(receipt.getIndex()).isEqualTo(2);
     verifyOffline(receipt);
+  }
+
+  /** Bug 1185. */
+  @Test
+  void aProposalThatAPromotionWouldVoidIsRefusedBeforeItIsSigned() throws Exception {
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    String learnerRotation = prepareRotation(4);
+    String rotations = learnerRotation + " " + prepareRotation(0);
+
+    assertThat(
+            cluster
+                .runGovernance("propose", "--out " + directory.resolve("both") + " " + rotations)
+                .err())
+        .contains("expected 4, a quorum after the promotion of learners [4]: split the proposal");
+
+    Path proposal = cluster.propose(learnerRotation);
+    String signatures = cluster.sign(proposal, List.of(0, 1, 2, 3));
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    cluster.submit(0, proposal, signatures).assertSuccess();
+  }
+
+  /** Creates the next replica keys of {@code member}, and returns the option that proposes them. */
+  private String prepareRotation(int member) {
+    Path keys = cluster.getKeyDirectory(member);
+    Path next = ReplicaKeyring.resolveNextDirectory(keys);
+    CommandResult.runCommand("keygen --from %s --dir %s --rotate replica", keys, next)
+        .assertSuccess();
+    return "--update-member %d=%s/member.json".formatted(member, next);
   }
 
   private String fetchMemberState(int member) {

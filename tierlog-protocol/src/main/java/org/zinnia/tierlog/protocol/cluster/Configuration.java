@@ -173,6 +173,7 @@ public record Configuration(
       for (int id : listNodes()) {
         Checks.checkArgument(
             id == change.id()
+                || canShareCertificate(id, change.id())
                 || !getMember(id).tlsCertificate().equals(description.tlsCertificate()),
             "%s already has the observer's TLS certificate",
             NodeIds.formatNode(id));
@@ -188,6 +189,17 @@ public record Configuration(
         observers.applyRecord(record, timestampMs, parameters),
         unnamedJarSha256,
         unnamedTerm);
+  }
+
+  /**
+   * Nothing shows which member a certificate belongs to, so a liar that lists it first must not
+   * exclude its owner. Such observers name their id when they connect.
+   */
+  private boolean canShareCertificate(int firstId, int secondId) {
+    return version >= ProtocolVersion.SHARED_OBSERVER_CERTIFICATES
+        && NodeIds.isMemberAuthorized(firstId)
+        && NodeIds.isMemberAuthorized(secondId)
+        && NodeIds.getOwner(firstId) != NodeIds.getOwner(secondId);
   }
 
   private Configuration promoteLearner(int id) {
@@ -468,6 +480,26 @@ public record Configuration(
    */
   public int getTransitionQuorum(Configuration next) {
     return Quorums.getQuorum(Math.max(listVoters().size(), next.listVoters().size()));
+  }
+
+  /**
+   * Rejects a change to {@code next} that promotions could leave below its transition quorum. The
+   * worst case promotes exactly the learners that do not continue, since any other also adds a
+   * continuing member.
+   */
+  public void checkValidAfterPromotions(Configuration next) {
+    List<Integer> changedLearners =
+        listActiveMembers().stream()
+            .filter(id -> isLearner(id) && !hasSameSites(id, next))
+            .toList();
+    int continuingCount = listContinuingMembers(next).size();
+    int quorum = Quorums.getQuorum(listVoters().size() + changedLearners.size());
+    Checks.checkArgument(
+        continuingCount >= quorum,
+        "only %d replicas keep their keys and peer address, expected %d, a quorum after the promotion of learners %s: split the proposal",
+        continuingCount,
+        quorum,
+        changedLearners);
   }
 
   /**

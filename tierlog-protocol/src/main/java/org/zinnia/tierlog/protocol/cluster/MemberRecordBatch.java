@@ -44,12 +44,14 @@ public record MemberRecordBatch(List<MemberRecord> records) implements Configura
 
     List<MemberRecord> selected = new ArrayList<>();
     Set<Bytes> certificates = new HashSet<>();
+    boolean canShareCertificates =
+        epoch.getConfiguration().version() >= ProtocolVersion.SHARED_OBSERVER_CERTIFICATES;
     int byteCount = 0;
     for (MemberRecord record : candidates) {
       int length = record.toBytes().getLength();
       if (byteCount + length <= GovernanceProposal.MAX_BYTES
           && record.findTimeFault(epoch, timestampMs) == null
-          && addCertificate(record, certificates)) {
+          && (canShareCertificates || addCertificate(record, certificates))) {
         selected.add(record);
         byteCount += length;
       }

@@ -86,6 +86,9 @@ public final class ProtocolVersion {
   /** From this version on, a term's first boundary states its plan's {@link NamedProcess}es. */
   public static final int NAMED_PROCESSES = 5;
 
+  /** From this version on, observers of different members may list the same TLS certificate. */
+  public static final int SHARED_OBSERVER_CERTIFICATES = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

@@ -2,10 +2,13 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -15,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
@@ -218,20 +220,43 @@ class GovernanceRecordTest {
     assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
   }
 
+  /** Bug 1185. Each bit of a mask selects one of the voters 4 to 6 or the learners 7 to 9. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1185: a promotion raises the number of replicas that must keep their keys",
-      withExceptions = AssertionError.class)
-  void aPromotionVoidsNoProposalThatRotatesTheLearnersKeys() {
-    Epoch admitted = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+  void signersRefuseExactlyTheProposalsThatPromotionsCanVoid() {
+    List<MemberChange> learners =
+        IntStream.of(7, 8, 9).mapToObj(id -> new MemberChange(id, createMember(id))).toList();
+    Epoch admitted = apply(FIRST, learners, List.of());
+    List<Epoch> successors = new ArrayList<>(List.of(admitted));
+    for (MemberChange learner : learners) {
+      for (Epoch epoch : List.copyOf(successors)) {
+        successors.add(startNext(epoch, signPromotion(epoch, learner.id()), List.of()));
+      }
+    }
     List<MemberChange> rotations =
-        IntStream.of(5, 6, 7).mapToObj(id -> new MemberChange(id, createMember(10 + id))).toList();
-    GovernanceProposal proposal = createProposal(admitted, rotations, List.of());
-    proposal.verify(admitted);
+        IntStream.range(4, 10).mapToObj(id -> new MemberChange(id, createMember(10 + id))).toList();
+    Configuration current = admitted.getConfiguration();
 
-    Epoch promoted = startNext(admitted, signPromotion(admitted, 7), List.of());
+    for (int mask = 1; mask < 1 << rotations.size(); mask++) {
+      List<MemberChange> selected =
+          BitSet.valueOf(new long[] {mask}).stream().mapToObj(rotations::get).toList();
+      List<Integer> ids = selected.stream().map(MemberChange::id).toList();
+      for (GovernanceProposal proposal :
+          List.of(
+              createProposal(admitted, selected, List.of()),
+              createProposal(admitted, List.of(), ids))) {
+        boolean staysValid =
+            successors.stream()
+                .allMatch(epoch -> catchThrowable(() -> proposal.verify(epoch)) == null);
+        Throwable refusal =
+            catchThrowable(
+                () -> {
+                  proposal.verify(admitted);
+                  current.checkValidAfterPromotions(current.applyProposal(proposal));
+                });
 
-    assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
+        assertThat(refusal == null).as("members %s", ids).isEqualTo(staysValid);
+      }
+    }
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
@@ -70,10 +69,8 @@ class MemberRecordTest {
     assertThat(record.findFault(epoch)).contains("has not signed");
   }
 
+  /** Bug 1138. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1138: nothing ties an observer's certificate to its member",
-      withExceptions = AssertionError.class)
   void aLiarCannotRegisterTheCertificateOfAnotherMembersObserverFirst() {
     MemberRecord copied = signRecord(2, new ObserverChange(2002, OBSERVER));
     if (copied.findFault(epoch) == null) {
@@ -81,6 +78,20 @@ class MemberRecordTest {
     }
 
     assertThat(signRecord(1, new ObserverChange(2001, OBSERVER)).findFault(epoch)).isNull();
+  }
+
+  @Test
+  void onlyObserversOfDifferentMembersShareACertificateAndOnlyFromVersionFive() {
+    applyRecords(
+        signRecord(2, new ObserverChange(2002, OBSERVER)),
+        signRecord(1, new ObserverChange(2001, OBSERVER)));
+    assertThat(signRecord(1, new ObserverChange(3001, OBSERVER)).findFault(epoch))
+        .contains("TLS certificate");
+
+    epoch = createFirstEpoch(4);
+    applyRecords(signRecord(2, new ObserverChange(2002, OBSERVER)));
+    assertThat(signRecord(1, new ObserverChange(2001, OBSERVER)).findFault(epoch))
+        .contains("TLS certificate");
   }
 
   /** Bug 1134. */
@@ -119,6 +130,8 @@ class MemberRecordTest {
 
   @Test
   void aBatchListsNoCertificateTwiceAndKeepsItsDistanceFromTheLast() {
+    epoch = createFirstEpoch(4);
+    registerSecondarySite();
     MemberRecord first = signRecord(1, new ObserverChange(2001, OBSERVER));
     List<MemberRecord> records =
         List.of(signRecord(0, SWITCH), first, signRecord(2, new ObserverChange(2002, OBSERVER)));

@@ -63,10 +63,11 @@ final class AcceptHandler extends ChannelInboundHandlerAdapter {
     ByteBuf in = (ByteBuf) message;
     try {
       if (!isAuthenticated && !isClosed) {
-        Bytes hello = decoder.readFrame(in, Hello.MAX_BYTES);
-        if (hello != null) {
-          TrafficClass trafficClass = Hello.verify(hello, context.clusterId());
-          moveChannel(linkFinder.apply(context.tls().identifyPeer(channel), trafficClass));
+        Bytes frame = decoder.readFrame(in, Hello.MAX_BYTES);
+        if (frame != null) {
+          Hello hello = Hello.verify(frame, context.clusterId(), context.tls().getSelf());
+          moveChannel(
+              linkFinder.apply(context.tls().identifyPeer(channel, hello), hello.trafficClass()));
         }
       }
       if (in.isReadable() && !isClosed) {

@@ -163,7 +163,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
       close(handshake.cause());
       return;
     }
-    Hello.checkField("member at that address", context.tls().identifyPeer(channel), link.getPeer());
+    context.tls().checkPeer(channel, link.getPeer());
     state = State.UNCONFIRMED;
     writeHello();
     link.onDialOpened();
@@ -218,8 +218,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     if (frame == null) {
       liveness.onDataReceived();
     } else if (state != State.CONFIRMED) {
-      Hello.checkField(
-          "traffic class", Hello.verify(frame, context.clusterId()), link.getTrafficClass());
+      Hello hello = Hello.verify(frame, context.clusterId(), context.tls().getSelf());
+      Hello.checkField("traffic class", hello.trafficClass(), link.getTrafficClass());
       confirm();
     } else if (frame.isEmpty()) {
       liveness.onAckReceived();
@@ -254,7 +254,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
   }
 
   private void writeHello() {
-    writeFrame(Hello.encode(context.clusterId(), link.getTrafficClass()));
+    writeFrame(
+        Hello.create(link.getTrafficClass(), context.tls().getSelf(), link.getPeer())
+            .encode(context.clusterId()));
   }
 
   /** The bytes written so far must end with a whole frame. */

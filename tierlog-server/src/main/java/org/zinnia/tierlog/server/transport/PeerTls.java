@@ -6,6 +6,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
@@ -16,12 +17,12 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.PinnedTrustManager;
 
 /**
- * Mutual TLS between replicas, which are identified by the bytes of their certificates.
- * Thread-safe.
+ * Mutual TLS between replicas, which are identified by the bytes of their certificates, and a
+ * member's observer also by the id in its {@link Hello}. Thread-safe.
  */
 final class PeerTls {
   private final int self;
-  private volatile Map<Bytes, Integer> peersByCertificate = Map.of();
+  private volatile Map<Bytes, List<Integer>> peersByCertificate = Map.of();
   private volatile Contexts contexts;
 
   private record Contexts(SslContext server, SslContext client) {}
@@ -41,8 +42,11 @@ final class PeerTls {
         configuration.listNodes().stream()
             .filter(member -> member != configuration.getNodeId(self))
             .collect(
-                Collectors.toUnmodifiableMap(
-                    member -> configuration.getMember(member).tlsCertificate(), member -> member));
+                Collectors.groupingBy(member -> configuration.getMember(member).tlsCertificate()));
+  }
+
+  int getSelf() {
+    return self;
   }
 
   /** Presents {@code identity} in later handshakes. */
@@ -74,13 +78,33 @@ final class PeerTls {
     return createHandler(contexts.client(), channel);
   }
 
-  /** Returns the member at the other end of a channel whose TLS handshake has succeeded. */
-  int identifyPeer(Channel channel) throws CertificateException {
-    Integer peer = peersByCertificate.get(readCertificate(channel));
-    if (peer == null) {
+  /** Returns the node at the other end of an accepted channel, which has sent {@code hello}. */
+  int identifyPeer(Channel channel, Hello hello) throws CertificateException {
+    List<Integer> peers = listPeers(channel);
+    return peers.stream()
+        .filter(peer -> Hello.selectId(peer) == hello.senderId())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new DecodeException(
+                    "sender's observer id is %d, but its TLS certificate is listed for %s"
+                        .formatted(hello.senderId(), peers)));
+  }
+
+  /** Rejects a dialled channel whose TLS certificate is not that of {@code peer}. */
+  void checkPeer(Channel channel, int peer) throws CertificateException {
+    List<Integer> peers = listPeers(channel);
+    if (!peers.contains(peer)) {
+      Hello.checkField("member at that address", peers.getFirst(), peer);
+    }
+  }
+
+  private List<Integer> listPeers(Channel channel) throws CertificateException {
+    List<Integer> peers = peersByCertificate.get(readCertificate(channel));
+    if (peers == null) {
       throw new CertificateException("the peer's TLS certificate has been revoked");
     }
-    return peer;
+    return peers;
   }
 
   /** Returns the peer's certificate on a channel whose TLS handshake has succeeded. */

@@ -78,10 +78,29 @@ class RejectionTest extends TransportFixture {
   @Test
   void rejectsAnotherCluster() throws Exception {
     sendAfterHello(
-        Hello.encode(Hash.ZERO, TrafficClass.CONTROL), encodeFrame(createControlMessage(1)));
+        Hello.create(TrafficClass.CONTROL, 1, 0).encode(Hash.ZERO),
+        encodeFrame(createControlMessage(1)));
 
     assertRejected(
         "cluster id is " + Hash.ZERO + ", expected " + cluster.getEpoch().getClusterId());
+  }
+
+  @Test
+  void rejectsAHelloOfAnObserverThatHasAnotherCertificate() throws Exception {
+    sendAfterHello(
+        Hello.create(TrafficClass.CONTROL, 2001, 0).encode(cluster.getEpoch().getClusterId()),
+        encodeFrame(createControlMessage(1)));
+
+    assertRejected("sender's observer id is 2001, but its TLS certificate is listed for [1]");
+  }
+
+  @Test
+  void rejectsAHelloForAnotherObserver() throws Exception {
+    sendAfterHello(
+        Hello.create(TrafficClass.CONTROL, 1, 2002).encode(cluster.getEpoch().getClusterId()),
+        encodeFrame(createControlMessage(1)));
+
+    assertRejected("receiver's observer id is 2002, expected 0");
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.server.Conditions;
@@ -45,10 +46,18 @@ final class TestNode implements MessageReceiver, ConnectionHooks, AutoCloseable 
   private final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
   TestNode(TestCluster cluster, int member, TransportSettings settings) throws IOException {
-    Member self = cluster.getEpoch().getMember(member);
-    TlsIdentity identity =
-        new TlsIdentity(cluster.readKey(member, KeyFile.Kind.TLS), self.tlsCertificate());
-    epochs = new EpochChain(cluster.getEpoch());
+    this(
+        new EpochChain(cluster.getEpoch()),
+        member,
+        cluster.readKey(member, KeyFile.Kind.TLS),
+        settings);
+  }
+
+  TestNode(EpochChain epochs, int member, Bytes tlsKey, TransportSettings settings)
+      throws IOException {
+    Member self = epochs.getLatestEpoch().getMember(member);
+    TlsIdentity identity = new TlsIdentity(tlsKey, self.tlsCertificate());
+    this.epochs = epochs;
     transport = new Transport(epochs, member, identity, settings, loops, this, this);
     transport.listen(new Address(TestCluster.HOST, self.peerAddress().port()));
   }

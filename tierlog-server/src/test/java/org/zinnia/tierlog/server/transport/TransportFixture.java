@@ -103,7 +103,7 @@ abstract class TransportFixture {
   }
 
   Bytes encodeHello(TrafficClass trafficClass) {
-    return Hello.encode(cluster.getEpoch().getClusterId(), trafficClass);
+    return Hello.create(trafficClass, 1, 0).encode(cluster.getEpoch().getClusterId());
   }
 
   static PeerMessage createControlMessage(long number) {
