@@ -72,7 +72,7 @@ expiry is below that time. That rejection moves no money, and a transfer without
 That test restarts only the processes, and a replica could store its offset from the monotonic clock, with the boot id, to notice such a step. This was not built. The same readings arise if operators stop the replicas to correct slow clocks,
 or if stopped replicas' virtual machines are paused overnight. The log would then wait for a night after a plain start, and a restart would no longer end the wait of [bug 114](bug-114-suspended-hosts.md). A reboot would remain.
 
-A start thus counts as its member's word that the clock is right. If a quorum's clocks share a wrong time, it becomes the log's once more than `f` members have started with it or lie.
+A start thus counts as its member's word that the clock is right. If a quorum's clocks share a wrong time, it becomes the log's once more than `f` members have started with it or lie. [Bug 1144](bug-1144-wrong-time-stays.md) has since limited that to 14 days.
 
 | Design, rejected by reasoning | Why |
 |---|---|

@@ -1,13 +1,43 @@
-# Bug 1144: no plan can lower a wrong time
+# Bug 1144: a wrong time with which a quorum boots stays
 
-Open. **Found by** a review of [bug 6](bug-06-clock-step.md). After a quorum boots with a time far ahead, transfers with an expiry are `expired` and nothing is pruned until the clocks reach it.
+Fixed for errors of over 14 days, and **open** for smaller ones. **Found by** a review of [bug 6](bug-06-clock-step.md). After a quorum boots with a time far ahead, transfers with an expiry are `expired` and nothing is pruned until the clocks reach it.
 
-The review argued that a new term may have a lower time, since it revokes every earlier bundle. That fix was examined by reading, and not built:
+**Cause.** A start counted as its member's word that the clock is right, however far it was from the log.
+
+**Fix.** A replica that starts over 14 days after its last block treats its clock as an unconfirmed step. It votes once the clock is corrected, its log has caught up, more than `f` peers agree, or its operator writes today's date to `confirmed-date`.
+A replica with an empty log no longer answers clock queries, or one such replica and one liar would confirm any date. No format or rule of validity changes, so this holds under every protocol version.
+
+| Choice | Why |
+|---|---|
+| 14 days | A judgement. It exceeds a holiday week without staff, and is below a wrong month, a wrong year and a GPS week rollover (7,168 days) |
+| A date that the operator states | Service managers restart processes, so a restart is no consent. It would also void a plan's named processes. A forgotten file, or the true date beside a wrong clock, confirms nothing |
+| No timeout | Any wait only bets that somebody has corrected the clocks by then |
+
+**Tests.** Four real replicas started a year ahead under libfaketime, and were corrected. Before the fix the log stayed a year ahead. With it, the log committed at the true time 2.0 s after the correction.
+In the same run, an outage of 30 days ended 1.6 s after the second operator's file, and one of 13 days by itself. Each was run once.
+`LogTimeTest` has these cases, from `aQuorumThatBootsOverTwoWeeksAheadDoesNotMoveTheLogsTime` on, and `ClockReferenceTest` covers the file.
+
+**Changed tests.** `RetentionTest.aRestartOfAllReplicasAYearAheadDeletesNothingEarly` now has the operators confirm the wrong date, and `ReleasedCluster` confirms the true one. Their assertions are the same.
+
+**Cost.** After all replicas were down for over 14 days, or were restored from backups of that age, the log waits for more than `f` operators.
+
+## What no fix can cover
+
+In run A all hosts are without power for a time `d`. In run B they reboot at once, with clocks that are `d` ahead. Disks, clocks and messages are the same, so the replicas do the same.
+For each `d` they therefore either resume A without operators and take B's time, or refuse B and keep A waiting. Waiting is safe only with a limit on `d`: the constant selects that limit, and no rule does better.
+
+So these remain: an error of up to 14 days for each boot, which ends when the clocks reach the log's time; a wrong date that more than `f` members confirm or lie about; and a wrong first block, which has nothing to be compared with.
+
+Once a block with the wrong time is certified, it proves offline that no absent transfer with an earlier expiry will settle, and a bank may have paid again on that basis. No repair can let those transfers settle.
+That argument does not cover transfers that are signed after a repair, or the dates of later blocks.
+
+## The repair that is not built
+
+A new term could have a lower time, since it revokes every earlier bundle. This was examined by reading only:
 
 - A term revokes bundles, not transfers. The SDK and the gateway sign a pending transfer again in the new term, so one that a certificate has shown to be too late could still settle. The ledger would need a set of expiries that stay void, or a term in each expiry.
 - Finding a block by time, statements, retention, horizon proofs and the gateway's key table all search or compare on the assumption that time never decreases. Each would need the term too.
 - A plan is refused while a quorum is intact, and starts its term only in a stalled log.
 
 Members can still restore backups from before the wrong time and sign a plan, which gives up everything since.
-
-**Test.** `LogTimeTest.aPlanCorrectsAWrongTimeThatAQuorumHasBootedWith`, which is expected to fail.
+`LogTimeTest.aPlanCorrectsAWrongTimeThatAQuorumHasBootedWith` stays an expected failure.

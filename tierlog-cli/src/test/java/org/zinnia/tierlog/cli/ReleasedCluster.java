@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -73,6 +75,10 @@ final class ReleasedCluster implements AutoCloseable {
     portLock.lock();
     for (int member = 0; member < MEMBER_COUNT; member++) {
       migrateDirectory(member, " --latest");
+      // The last block is as old as the zip file.
+      Files.writeString(
+          readConfig(member).dataDirectory().resolve("confirmed-date"),
+          LocalDate.now(ZoneOffset.UTC).toString());
       servers.add(ReplicaServer.start(readConfig(member), ServerHooks.NONE));
     }
     assertThat(

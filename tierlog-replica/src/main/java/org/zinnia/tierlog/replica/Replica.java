@@ -244,6 +244,7 @@ public final class Replica {
     }
     store.getBoundaries().forEach(boundary -> executedStates.onCommitted(boundary.checkpoint()));
     executedStates.onCommitted(runtime.getTopLayer().getCheckpoint());
+    clockMonitor.setLogTimeMs(runtime.getTopLayer().getCheckpoint().timestampMs());
     entry =
         new EntryReplica(
             clock, outbox, random, epoch, runtime.getLanes(), runtime.getLoadMeter(), counters);

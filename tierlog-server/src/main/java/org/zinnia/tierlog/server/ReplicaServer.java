@@ -194,6 +194,10 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
               "saving the clock reference",
               lifecycle,
               () -> clockReference.followReplica(protocol)));
+      ConfirmedDateFile confirmedDate = new ConfirmedDateFile(config.dataDirectory());
+      addResource(
+          new BackgroundTask(
+              "the confirmed date's watch", lifecycle, () -> confirmedDate.watchFile(protocol)));
       fileCheck = addResource(new FileCheckThread(store, disk, lifecycle));
       addResource(
           new ScrubThread(

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -79,6 +81,25 @@ class ClockReferenceTest {
           file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
     }
     startServers();
+
+    waitUntilStepIsInLog();
+  }
+
+  /** Bug 1144. */
+  @Test
+  void onlyAConfirmedDateResumesTheLogAfterAMonth() throws Exception {
+    closeServers();
+    clockStepMs.set(Duration.ofDays(30).toMillis());
+    startServers();
+    for (ReplicaServer server : servers) {
+      assertThat(server.getStatus().clockFault()).contains(ConfirmedDateFile.NAME);
+    }
+
+    for (int member = 0; member < 2; member++) {
+      Files.writeString(
+          cluster.getConfig(member).dataDirectory().resolve(ConfirmedDateFile.NAME),
+          "\uFEFF" + LocalDate.now(ZoneOffset.UTC).plusDays(30) + "\r\n");
+    }
 
     waitUntilStepIsInLog();
   }

@@ -1,5 +1,9 @@
 package org.zinnia.tierlog.core.service;
 
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -11,7 +15,8 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
  *
  * <p>The log's time never decreases, so a wall clock that has stepped against the monotonic clock
  * is not used until the step is confirmed. The monotonic clock cannot replace it meanwhile, because
- * it may stop while a hypervisor pauses the host. The rules are in docs/internals/ordering.md.
+ * it may stop while a hypervisor pauses the host. A start has no such reference, so it is only
+ * checked against the log's time. The rules are in docs/internals/ordering.md.
  */
 public final class ClockMonitor {
   /** How far a block's timestamp may be from a voter's clock, either way. */
@@ -20,12 +25,23 @@ public final class ClockMonitor {
   /** A step that nothing else confirms must last this long. */
   public static final int MIN_STEP_DURATION_MS = 300_000;
 
+  /** A replica that starts further ahead of the log's time needs a confirmation. */
+  public static final Duration MAX_UNCONFIRMED_OUTAGE = Duration.ofDays(14);
+
+  /** How far a confirmed date may be from the clock's, which allows for any time zone. */
+  private static final int MAX_DATE_ERROR_DAYS = 1;
+
   /** A backward step, which can be undone, must also last for its size divided by this. */
   private static final int STEP_DURATION_DIVISOR = 100;
 
   private final StepClock clock;
   private final PeerClocks peerClocks;
   private long monotonicMs;
+
+  /** The last committed timestamp, or 0 before the first block. */
+  private long logTimeMs;
+
+  private @Nullable LocalDate confirmedDate;
 
   /** A reading that a committed block has agreed with, or null if there is none. */
   private @Nullable Reading reference;
@@ -73,13 +89,25 @@ public final class ClockMonitor {
     reference = new Reading(monotonicMs, offsetMs);
   }
 
+  /** Sets the last committed timestamp before the first {@link #poll}. */
+  public void setLogTimeMs(long logTimeMs) {
+    this.logTimeMs = logTimeMs;
+  }
+
+  /** Takes the operator's statement of today's date. It has no effect on any other day. */
+  public void confirmDate(LocalDate date) {
+    confirmedDate = date;
+  }
+
   public long getMonotonicMs() {
     return monotonicMs;
   }
 
-  /** Returns false while the wall clock has made a step that is not confirmed. */
+  /**
+   * Returns false while the wall clock has made a step or shows an outage that is not confirmed.
+   */
   public boolean isClockTrusted() {
-    return reference == null
+    return (reference == null && !isOutageUnconfirmed())
         || isStepConfirmed
         || matchesOffset(reference)
         || matchesOffset(previousReference);
@@ -103,7 +131,8 @@ public final class ClockMonitor {
   }
 
   public void onQuery(int sender, PeerMessage.ClockQuery query) {
-    if (isClockTrusted()) {
+    // An empty log cannot show that the clock is wrong.
+    if (logTimeMs > 0 && isClockTrusted()) {
       peerClocks.answerQuery(sender, query);
     }
   }
@@ -114,6 +143,7 @@ public final class ClockMonitor {
 
   /** Compares clocks with peers after a step, and while the clock is far from {@code logTimeMs}. */
   public void poll(Epoch epoch, long logTimeMs) {
+    setLogTimeMs(logTimeMs);
     if (isClockTrusted() && isWithinDrift(logTimeMs, clock.getWallClockMs())) {
       peerClocks.clearReplies();
       return;
@@ -122,7 +152,7 @@ public final class ClockMonitor {
     if (!isConfirmedByPeers) {
       peerClocks.pollQueries(epoch);
     }
-    if (!isClockTrusted() && (isConfirmedByPeers || hasStepLasted(logTimeMs))) {
+    if (!isClockTrusted() && (isConfirmedByPeers || hasStepLasted())) {
       isStepConfirmed = true;
       clock.requestPoll();
     }
@@ -130,6 +160,11 @@ public final class ClockMonitor {
 
   /** Returns why the clock keeps this replica from voting in tier 2, or null. */
   public @Nullable String findFault(Epoch epoch) {
+    if (!isClockTrusted() && reference == null) {
+      return "the clock's date is %s, over %d days after the last block of %s, and too few peers confirm it: correct the clock, or if it is correct, write today's date to the file confirmed-date in the data directory"
+          .formatted(
+              toDate(clock.getWallClockMs()), MAX_UNCONFIRMED_OUTAGE.toDays(), toDate(logTimeMs));
+    }
     if (!isClockTrusted()) {
       return "the clock has stepped by %d s, which no block and too few peers confirm: correct it, or restart the replica if it is correct"
           .formatted(Math.round(getStepMs() / 1000.0));
@@ -145,13 +180,27 @@ public final class ClockMonitor {
    * long. A clock that is behind the log freezes the log's time, so that nothing expires. Such a
    * step must also have lasted for most of this incarnation.
    */
-  private boolean hasStepLasted(long logTimeMs) {
+  private boolean hasStepLasted() {
     long stepMs = getStepMs();
     long minDurationMs =
         Math.max(MIN_STEP_DURATION_MS, stepMs > 0 ? stepMs : -stepMs / STEP_DURATION_DIVISOR);
-    return getAgeMs(stepStart) >= minDurationMs
+    return reference != null
+        && getAgeMs(stepStart) >= minDurationMs
         && (clock.getWallClockMs() >= logTimeMs - MAX_DRIFT_MS
             || getAgeMs(stepStart) > clock.getNowMs() / 2);
+  }
+
+  private boolean isOutageUnconfirmed() {
+    long wallClockMs = clock.getWallClockMs();
+    return logTimeMs > 0
+        && wallClockMs - logTimeMs > MAX_UNCONFIRMED_OUTAGE.toMillis()
+        && (confirmedDate == null
+            || Math.abs(confirmedDate.toEpochDay() - toDate(wallClockMs).toEpochDay())
+                > MAX_DATE_ERROR_DAYS);
+  }
+
+  private static LocalDate toDate(long timeMs) {
+    return LocalDate.ofInstant(Instant.ofEpochMilli(timeMs), ZoneOffset.UTC);
   }
 
   private long getStepMs() {

@@ -24,6 +24,7 @@ class LogTimeTest {
   private static final long MAX_DRIFT_MS = Duration.ofMinutes(2).toMillis();
   private static final long MINUTE_MS = Duration.ofMinutes(1).toMillis();
   private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+  private static final long DAY_MS = Duration.ofDays(1).toMillis();
 
   private final Cluster cluster =
       Fixtures.startCluster(
@@ -146,6 +147,78 @@ class LogTimeTest {
         .isBetween(wrongTimeMs, wrongTimeMs + 5000);
   }
 
+  /** Bug 1144. Neither time, nor a restart, nor the true date confirms the wrong one. */
+  @ParameterizedTest
+  @ValueSource(ints = {15, 7168})
+  void aQuorumThatBootsOverTwoWeeksAheadDoesNotMoveTheLogsTime(int dayCount) {
+    bootAllWithSkewMs(dayCount * DAY_MS);
+    SimulatedClient client = addClient(leader);
+    runFor(6 * MINUTE_MS);
+    bootAllWithSkewMs(dayCount * DAY_MS);
+    machines.forEach(machine -> machine.confirmDate(0));
+    runFor(20_000);
+    assertThat(client.getSavedCount()).isZero();
+    assertThat(leader.getStatus().clockFault()).contains("confirmed-date");
+
+    setAllSkewsMs(0);
+
+    assertProgressAtTrueTime();
+  }
+
+  /** Bug 1144. A liar can do no more than the operator who confirms the wrong date. */
+  @Test
+  void oneConfirmationAndOneEmptiedDiskDoNotConfirmAWrongDate() {
+    followers.getFirst().wipeDisk();
+    bootAllWithSkewMs(365 * DAY_MS);
+    leader.confirmDate(365);
+    addClient(leader);
+    runFor(MINUTE_MS);
+    setAllSkewsMs(0);
+
+    assertProgressAtTrueTime();
+  }
+
+  @Test
+  void theLogResumesByItselfAfterAPowerCutOfAlmostTwoWeeks() {
+    bootAllWithSkewMs(14 * DAY_MS - MINUTE_MS);
+    addClient(leader);
+
+    assertProgressAtSkewMs(14 * DAY_MS - MINUTE_MS);
+  }
+
+  @Test
+  void moreThanFOperatorsResumeTheLogAfterALongerPowerCut() {
+    bootAllWithSkewMs(30 * DAY_MS);
+    SimulatedClient client = addClient(leader);
+    followers.get(0).confirmDate(30);
+    runFor(10 * MINUTE_MS);
+    assertThat(client.getSavedCount()).isZero();
+
+    followers.get(1).confirmDate(30);
+
+    assertProgressAtSkewMs(30 * DAY_MS);
+    assertThat(getTrueTimeMs() + 30 * DAY_MS - findFirstOrderingBlock().timestampMs())
+        .isLessThan(MAX_DRIFT_MS);
+    machines.forEach(machine -> assertThat(machine.getStatus().clockFault()).isNull());
+  }
+
+  @Test
+  void aReplicaThatWasDownForAMonthNeedsNoConfirmation() {
+    bootAllWithSkewMs(30 * DAY_MS);
+    Machine absent = followers.getLast();
+    absent.killProcess();
+    machines.forEach(machine -> machine.confirmDate(30));
+    addClient(leader);
+    assertProgressAtSkewMs(30 * DAY_MS);
+
+    followers.getFirst().killProcess();
+    runFor(10_000);
+    absent.startProcess();
+
+    assertProgressAtSkewMs(30 * DAY_MS);
+    assertThat(absent.getStatus().clockFault()).isNull();
+  }
+
   @Test
   @ExpectedToFail(
       value = "Bug 1144: no plan can lower the log's time",
@@ -234,11 +307,21 @@ class LogTimeTest {
     assertThat(leader.getStatus().caughtUpAtMs() - caughtUpAtMs).isBetween(1000L, 3000L);
   }
 
+  private void bootAllWithSkewMs(long skewMs) {
+    machines.forEach(Machine::killProcess);
+    setAllSkewsMs(skewMs);
+    machines.forEach(Machine::startProcess);
+  }
+
   private void assertProgressAtTrueTime() {
+    assertProgressAtSkewMs(0);
+  }
+
+  private void assertProgressAtSkewMs(long skewMs) {
     new ProgressResumes(cluster).measureRecoveryMs();
     // The commit that one replica has reported must reach the others.
     runFor(1000);
-    assertThat(getLogTimeOffsetMs()).isBetween(-MAX_DRIFT_MS, MAX_DRIFT_MS);
+    assertThat(getLogTimeOffsetMs() - skewMs).isBetween(-MAX_DRIFT_MS, MAX_DRIFT_MS);
   }
 
   private Checkpoint findFirstOrderingBlock() {

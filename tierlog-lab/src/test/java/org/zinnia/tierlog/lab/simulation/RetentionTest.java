@@ -360,6 +360,7 @@ class RetentionTest {
       machine.setClockSkewMs(Duration.ofDays(365).toMillis());
     }
     run.cluster.getMachines().forEach(Machine::startProcess);
+    run.cluster.getMachines().forEach(machine -> machine.confirmDate(365));
     waitUntilHorizonMoves(0);
 
     assertThat(run.cluster.getScheduler().getNowMs()).isGreaterThan(RETENTION_S * 1000);

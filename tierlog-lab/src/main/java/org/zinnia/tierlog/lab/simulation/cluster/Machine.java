@@ -1,5 +1,8 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -122,6 +125,16 @@ public final class Machine {
           replica ->
               Optional.ofNullable(replica.prepareSiteSwitch())
                   .ifPresent(action -> submitMemberRecord(replica, getMember(), action)));
+    }
+  }
+
+  /** Has the operator state that today is {@code dayCount} days after the simulation's start. */
+  public void confirmDate(long dayCount) {
+    LocalDate date =
+        LocalDate.ofInstant(Instant.ofEpochMilli(START_UNIX_TIME_MS), ZoneOffset.UTC)
+            .plusDays(dayCount);
+    if (process != null) {
+      process.callReplica(replica -> replica.getClockMonitor().confirmDate(date));
     }
   }
 
