@@ -132,7 +132,9 @@ final class BlockBuilder {
   }
 
   private boolean canSelectTimestamp(HeldBlock parent) {
-    return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
+    return parent.endsEpoch(epoch)
+        || clockMonitor.isClockTrusted()
+        || parent.checkpoint().timestampMs() > 0;
   }
 
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
@@ -197,7 +199,10 @@ final class BlockBuilder {
       Map.Entry<Long, Hash> state,
       @Nullable LaneEvidence evidence) {
     Checkpoint previous = parent.checkpoint();
-    long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
+    long timestampMs =
+        clockMonitor.isClockTrusted()
+            ? Math.max(previous.timestampMs(), clock.getWallClockMs())
+            : previous.timestampMs();
     ConfigurationChange change = changeFinder.apply(timestampMs);
     Bytes seedSignature =
         rules.isBoundary(previous, view, timestampMs, change, evidence) ? signSeed() : null;
