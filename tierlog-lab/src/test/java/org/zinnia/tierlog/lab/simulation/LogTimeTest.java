@@ -307,41 +307,6 @@ class LogTimeTest {
     assertThat(leader.getStatus().caughtUpAtMs() - caughtUpAtMs).isBetween(1000L, 3000L);
   }
 
-  /**
-   * Measures undated blocks. A stopped execution stands for one that waits for the next dated
-   * block.
-   */
-  @ParameterizedTest
-  @org.junit.jupiter.params.provider.CsvSource({
-    "3,3,3,3,false",
-    "60,60,60,60,false",
-    "60,30,10,0,false",
-    "60,60,0,0,false",
-    "60,60,60,60,true"
-  })
-  void measureUndatedBlocks(
-      int first, int second, int third, int fourth, boolean isExecutionStopped) {
-    List<Integer> stepMinutes = List.of(first, second, third, fourth);
-    for (int index = 0; index < 4; index++) {
-      machines.get(index).setClockSkewMs(stepMinutes.get(index) * MINUTE_MS);
-      machines.get(index).setExtraExecutionMs(isExecutionStopped ? 3_600_000 : 0);
-    }
-    SimulatedClient client = cluster.addClient(new StreamId(leader.getMember(), 0), 100, 0);
-    long firstSaveMs = -1;
-    long lastSaveMs = -1;
-    for (long elapsedMs = 100; elapsedMs <= 2 * MINUTE_MS; elapsedMs += 100) {
-      long savedCount = client.getSavedCount();
-      runFor(100);
-      if (client.getSavedCount() > savedCount) {
-        firstSaveMs = firstSaveMs < 0 ? elapsedMs : firstSaveMs;
-        lastSaveMs = elapsedMs;
-      }
-    }
-    System.out.printf(
-        "RESULT %s stopped=%s first=%d last=%d offset=%d%n",
-        stepMinutes, isExecutionStopped, firstSaveMs, lastSaveMs, getLogTimeOffsetMs());
-  }
-
   private void bootAllWithSkewMs(long skewMs) {
     machines.forEach(Machine::killProcess);
     setAllSkewsMs(skewMs);

@@ -132,9 +132,7 @@ final class BlockBuilder {
   }
 
   private boolean canSelectTimestamp(HeldBlock parent) {
-    return parent.endsEpoch(epoch)
-        || clockMonitor.isClockTrusted()
-        || parent.checkpoint().timestampMs() > 0;
+    return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
   }
 
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
@@ -199,10 +197,7 @@ final class BlockBuilder {
       Map.Entry<Long, Hash> state,
       @Nullable LaneEvidence evidence) {
     Checkpoint previous = parent.checkpoint();
-    long timestampMs =
-        clockMonitor.isClockTrusted()
-            ? Math.max(previous.timestampMs(), clock.getWallClockMs())
-            : previous.timestampMs();
+    long timestampMs = Math.max(previous.timestampMs(), clock.getWallClockMs());
     ConfigurationChange change = changeFinder.apply(timestampMs);
     Bytes seedSignature =
         rules.isBoundary(previous, view, timestampMs, change, evidence) ? signSeed() : null;

@@ -551,23 +551,21 @@ public final class TopLayer extends TierHost {
       // Its descendants repeat its checkpoint, and order nothing.
       return true;
     }
-    if (!services.clockMonitor().isClockTrusted()) {
-      // An undated block repeats the certified timestamp.
-      return proposal.getBlock().checkpoint().timestampMs() == base.checkpoint().timestampMs()
-          && termStart.allowsVote(proposal);
-    }
     long wallClockMs = services.clock().getWallClockMs();
     long minMs = wallClockMs - ClockMonitor.MAX_DRIFT_MS;
     long maxMs = Math.max(base.checkpoint().timestampMs(), wallClockMs + ClockMonitor.MAX_DRIFT_MS);
-    return Stream.iterate(
-            proposal,
-            block -> block != null && block.getHeight() > certified.height(),
-            block -> chain.getProposal(block.getParent()))
-        .allMatch(
-            block -> {
-              long timestampMs = block.getBlock().checkpoint().timestampMs();
-              return minMs <= timestampMs && timestampMs <= maxMs && termStart.allowsVote(block);
-            });
+    return services.clockMonitor().isClockTrusted()
+        && Stream.iterate(
+                proposal,
+                block -> block != null && block.getHeight() > certified.height(),
+                block -> chain.getProposal(block.getParent()))
+            .allMatch(
+                block -> {
+                  long timestampMs = block.getBlock().checkpoint().timestampMs();
+                  return minMs <= timestampMs
+                      && timestampMs <= maxMs
+                      && termStart.allowsVote(block);
+                });
   }
 
   @Override
