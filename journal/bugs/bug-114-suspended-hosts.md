@@ -1,7 +1,7 @@
 # Bug 114: the log waited five minutes after its hosts were suspended
 
 **The hidden pause is open.** Release 0.4.0 called it a limit, and replaced both expected failures by `LogTimeTest.afterAHiddenPauseNothingIsBackdatedAndMoreThanFRestartsResumeTheLog`.
-That of three minutes is restored. The argument below shows only that no timestamp is right, and not that ordering must stop: a block could carry an interval, and hold back only the transfers whose expiry is inside it. That is untried.
+That of three minutes is restored. The argument below shows only that no timestamp is right, and not that ordering must stop: [undated blocks](#undated-blocks) keep it going, at the price of the outcomes.
 
 **Found by** an independent model tester. Three of four hosts were suspended for 130 s. The log resumed after 300 s, against 1 s before the fix of bug 6.
 
@@ -38,3 +38,24 @@ So the three-minute case, `.theLogResumesAtOnceAfterHypervisorsHavePausedAllHost
 |---|---|
 | The guest's hardware clock | Time daemons copy the wall clock to it, and a virtual one follows a host that may use the same time server |
 | Clients' clocks | They may use the same time server |
+
+## Undated blocks
+
+A model developer built the ordering half in the simulator, in the commit "Try undated blocks during an unconfirmed clock step", and reverted it. A replica with an unconfirmed step proposes and votes for blocks that repeat the certified timestamp.
+Four replicas ran for 120 s, with a bundle about every 100 ms, on one seed:
+
+| Steps of the four clocks, in minutes | Execution | First save | Last save |
+|---|---|---|---|
+| 3, 3, 3, 3 | At once | 0.9 s | At the end |
+| 60, 60, 60, 60 | At once | 0.9 s | At the end |
+| 60, 30, 10, 0 | At once | 0.9 s | At the end |
+| 60, 60, 0, 0 | At once | 0.9 s | At the end |
+| 60, 60, 60, 60 | Stopped, as if it waited for a dated block | 0.9 s | 15.1 s |
+
+So ordering needs no time, even after unequal pauses. Execution does:
+
+- **Executing at once is bug 7.** The log's time stood still, so in run A each block was backdated by the pause and more. Refusing the transfers whose expiry is in doubt would protect only those. Statements would still date a payment before it was made, and a jar reads the time for any purpose, such as the end of a business day.
+- **Executing later is right in both runs, but gained 15 s of a wait of 300 s or more.** The log orders nothing once execution is 64 blocks behind. Without that bound it would save payments for as long as the pause, with no outcome for any. It also needs a flag in the checkpoint, and every reader of a block's time would have to look up a later block.
+
+Neither was kept. What no fix can cover is thus exactly this: after a hidden pause of over four minutes of all but `f` hosts, no outcome that depends on the time, and no date of a payment, is right in both runs until a clock returns or operators confirm.
+Saving without outcomes is possible, and so is the midpoint below four minutes. Both stay unbuilt by choice.
