@@ -16,6 +16,7 @@ A replica with an empty log no longer answers clock queries, or one such replica
 **Tests.** Four real replicas started a year ahead under libfaketime, and were corrected. Before the fix the log stayed a year ahead. With it, the log committed at the true time 2.0 s after the correction.
 In the same run, an outage of 30 days ended 1.6 s after the second operator's file, and one of 13 days by itself. Each was run once.
 `LogTimeTest` has these cases, from `aQuorumThatBootsOverTwoWeeksAheadDoesNotMoveTheLogsTime` on, and `ClockReferenceTest` covers the file.
+Four of them fail without the limit, and `oneConfirmationAndOneEmptiedDiskDoNotConfirmAWrongDate` also fails if an empty log answers.
 
 **Changed tests.** `RetentionTest.aRestartOfAllReplicasAYearAheadDeletesNothingEarly` now has the operators confirm the wrong date, and `ReleasedCluster` confirms the true one. Their assertions are the same.
 
