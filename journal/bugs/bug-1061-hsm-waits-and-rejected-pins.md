@@ -8,6 +8,7 @@
 
 **In the SDK,** a failing HSM also suspended the read timeouts. `SigningMonitor` now fails a call from another thread once both it and one signature on its event loop have lasted for the read timeout. It counts one signature, not their sum,
 or a slow HSM would bring back bug 1126. Submissions are exempt, so none is reported as failed and sent afterwards. `SlowSignerTest` shows it, for a token and for a bundle. The cost, one timer for each read, was not measured.
+The testers' three scripts still held. With one script's outage extended to 80 s, beyond the read timeout, the gateway went on and made each payment once.
 
 **What remains.** The HSM still holds the event loop. Clients with other keys on that loop get timeouts and no answers, and closing the context waits for the HSM.
 Signing on another thread was considered twice and not built. Cancelling and signing again rely on a bundle being signed in the task that creates it. And a gateway's standby takes over because the writer's reads stall too.

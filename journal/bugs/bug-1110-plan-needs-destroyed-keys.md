@@ -14,4 +14,4 @@ So each member that keeps backups has either its old keys or a later backup. The
 
 A check in the product was rejected on paper: it cannot know which backups exist. So was keeping old keys for ever, since a quorum of them can forge a history.
 
-**Tests.** `GovernanceCommandsTest.aPlanResumesFromABackupThatPrecedesTwoUnfinishedRotations` shows that a plan works until the keys are destroyed. It needed no change of the code. `aPlanResumesFromABackupThatPrecedesTwoRotations` is still expected to fail.
+**Tests.** `GovernanceCommandsTest.aPlanResumesFromABackupThatPrecedesTwoUnfinishedRotations` shows that a plan works until the keys are destroyed. It needed no change of the code, and held in one run on real processes. `aPlanResumesFromABackupThatPrecedesTwoRotations` is still expected to fail.

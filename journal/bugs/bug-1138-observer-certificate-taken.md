@@ -11,4 +11,6 @@ It also names the intended receiver. Otherwise a connection that was dialled to 
 
 **Tests.** `MemberRecordTest.aLiarCannotRegisterTheCertificateOfAnotherMembersObserverFirst`, which was expected to fail; `SharedCertificateTest`; two cases of `RejectionTest`. The test that a batch repeats no certificate now runs under version 4.
 
+On real processes, three members registered one descriptor, and its holder caught up and served reads as the second of them.
+
 **Cost.** Eight bytes in each hello.

@@ -15,4 +15,6 @@ Replicas apply the rule as before, under every version. A proposal that an earli
 **Tests.** `GovernanceCommandsTest.aProposalThatAPromotionWouldVoidIsRefusedBeforeItIsSigned`. The expected failure in `GovernanceRecordTest` demanded the first rejected option.
 Its replacement, `signersRefuseExactlyTheProposalsThatPromotionsCanVoid`, compares the refusal with the validity after every set of promotions, for 126 proposals.
 
+On real processes, `propose` refused such a pair of rotations.
+
 **Cost.** Such a change needs two proposals even if the learner never starts. A change of one learner alone is always accepted.
