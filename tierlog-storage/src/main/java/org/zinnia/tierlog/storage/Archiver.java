@@ -189,6 +189,10 @@ public final class Archiver {
     }
     FilePart part = pending.isEmpty() ? disk.getParts().startMove() : null;
     if (part != null) {
+      if (!disk.getParts().hasArchivedParts()) {
+        // No other copy can have replaced a part of this one yet.
+        new BranchMarkers(local).adoptMarkers(BranchMarkers.listNames(disk.prepareArchive()));
+      }
       if (startBranchMarkerTransfer()) {
         return true;
       }

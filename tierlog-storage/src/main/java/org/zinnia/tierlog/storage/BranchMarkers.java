@@ -32,8 +32,12 @@ record BranchMarkers(Disk local) {
     }
     VerifyFlag.setDurably(local);
     createMarker();
-    archivedNames.forEach(this::writeMarker);
+    adoptMarkers(archivedNames);
     return true;
+  }
+
+  void adoptMarkers(List<String> archivedNames) {
+    archivedNames.stream().filter(name -> !local.hasFile(name)).forEach(this::writeMarker);
   }
 
   /** An upload needs at least one byte. */

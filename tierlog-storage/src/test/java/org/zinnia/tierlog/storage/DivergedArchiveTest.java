@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.storage.ModelReplica.createFormattedDisk;
 import static org.zinnia.tierlog.storage.ModelReplica.openStore;
@@ -75,6 +76,21 @@ class DivergedArchiveTest {
       }
       openDisk(data).retryFailedReads();
     }
+  }
+
+  @Test
+  void aCopyWithoutArchivedPartsRebuildsNothingForAnEarlierMarker() {
+    localSegmentCount = 1000;
+    MemoryDisk newer = createFormattedDisk();
+    appendBlocks(newer, 50, 0);
+    MemoryDisk firstRestore = newer.copy();
+    MemoryDisk secondRestore = newer.copy();
+    appendBlocks(newer, 700, 0);
+    copyBlocks(firstRestore, 8);
+
+    copyBlocks(secondRestore, 4);
+
+    assertThatNoException().isThrownBy(openDisk(secondRestore)::retryFailedReads);
   }
 
   /** Reopens the store after damage, as the server does. */
