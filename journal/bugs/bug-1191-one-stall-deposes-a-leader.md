@@ -13,8 +13,12 @@
 | Change | Gain | Why it was not kept |
 |---|---|---|
 | A leader that has been heard may be silent twice as long | Not measured. The limit becomes a whole timeout | A leader that stays paused is noticed as much later. Under `pause:leaders`, in the scenario of `TimeBoundTest`, the worst second of seeds 1 to 6 rose from 1.3 to 1.8 s to 1.7 to 2.3 s. Four seeds missed the 2 s instead of none |
+| It may be silent for three quarters of a timeout | Both tests of `LeaderStallTest` pass | Under `pause:leaders`, seeds 1 to 6 rose from 1,627, 1,250, 1,565, 1,575, 1,816 and 1,428 ms to 1,892, 1,569, 1,901, 1,702, 1,960 and **2,083** ms. That trades a leader change for a broken promise |
+| Longer timeouts in an overload | Not built | A leader can forge the overload notice, and could then stall for over a second again and again |
 | The minimum speed starts at its lowest value, 31 kB/s | The large instruction deposes nobody | A liar's trickle would excuse its missing commits for 32 s for each megabyte, instead of 1 s. `TransferProgressTest` requires the shorter time. That cost was not measured |
 
 Tolerating the first late commit was not tried. It contradicts `ViewTimerTest.commitsOfEarlierProposalsDoNotExcuseALateOne`, so a fix must replace that test. The view timer's entry has what timing only the gaps between commits cost against a throttled leader.
 
 Until a stalled leader resumes, it looks like one that never will. Tolerating the stall within the 2 s therefore needs the rest of a failover to become about 0.3 s shorter.
+
+Such pauses cause nine of the ten remaining leader changes in the [overload of slow machines](bug-530-overload-margins.md#slow-machines).

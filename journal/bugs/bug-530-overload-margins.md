@@ -72,7 +72,37 @@ Each cell is one simulated run on `cdcb553b` with the changes named, as goodput 
 
 [Stress results](../../docs/reference/stress.md#results) has the figures of real processes. They still show an occasional deposed leader or moved client, which was not traced.
 
-## Open: slow machines
+## Slow machines
 
-`FlowControlTest.overloadOfSlowMachinesDeposesNoLeader` is expected to fail. It gives 28 simulated members of 20 MB/s five times their sustainable load for 20 s.
-Seeds 1 to 5 deposed 3, 2, 0, 2 and 1 correct leaders. The causes were not traced, and need not be those on real processes.
+`FlowControlTest.overloadOfSlowMachinesDeposesNoLeader` gives 28 simulated members of 20 MB/s five times their sustainable load for 20 s. Seeds 1 to 6 deposed seven correct leaders, and their timeout votes were traced.
+Three had paused. **Four were lane leaders that lagged behind tier 2**, and missed an inclusion deadline. That had two reasons.
+
+| The leader saw | Its validators saw | Change |
+|---|---|---|
+| A full order window, with 1 to 2 MB unordered | A nearly empty one, which excuses nothing | A waiting demand allows one batch in each third of a timeout, up to three windows |
+| A gap before the demanded bundle | Its predecessor ordered | More than `f` equal demands close the gap |
+
+**Wrong guess:** the first trace showed only the window. Once that was open, the same leaders fell for the gap, so neither change gains much alone.
+
+| Build | Seeds | Correct leaders deposed | Mean goodput, MB/s |
+|---|---|---|---|
+| Before | 1 to 12 | 12 | 4.03 |
+| The window alone | | 10 | 4.07 |
+| The gap alone | | 12 | 3.94 |
+| Both | | 5 | 3.96 |
+| Before | 13 to 24 | 7 | 4.56 |
+| Both | | 5 | 4.47 |
+
+No validator's timer was changed, so a lying leader gains nothing. The goodput of a seed ranges from 2.2 to 5.8 MB/s. Its mean fell by 2%, perhaps because a slow leader now stays. Real processes were not measured.
+
+| Rejected on paper | Why |
+|---|---|
+| Only demanded bundles may exceed the window | A lying validator could take most of the lane |
+| One demand closes a gap | A lying validator could fill batches with bundles that the log drops |
+
+**Tests.** `FlowControlTest.aLaneLeaderThatLagsBehindTierTwoIsNotDeposed`, whose seeds deposed two leaders and one before. `DemandWindowTest` and `BundleQueueTest` check the bounds.
+
+## Open
+
+`overloadOfSlowMachinesDeposesNoLeader` is still expected to fail. Of the ten leaders that 24 seeds depose, nine had paused for 0.34 to 0.68 s, which is [bug 1191](bug-1191-one-stall-deposes-a-leader.md).
+One was a leader of tier 2 that missed the order deadline, which was not traced further. The causes on real processes need not be these.

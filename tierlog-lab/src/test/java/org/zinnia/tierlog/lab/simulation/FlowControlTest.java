@@ -50,7 +50,21 @@ class FlowControlTest {
     assertThat(result.fairP99Ms()).isBetween(1L, 2000L);
   }
 
-  /** It ends at the first run with a leader change, which most seeds have. */
+  /**
+   * Bug 530: a leader that lagged behind tier 2 did not serve demands. These seeds pause no leader.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 6})
+  void aLaneLeaderThatLagsBehindTierTwoIsNotDeposed(long seed) {
+    LoadScenario scenario =
+        new LoadScenario(
+            28, 4, LoadScenario.CONTINENTAL, 4, 20, 33, LoadFault.parse("overload_5x"), 4, 20, 0);
+
+    assertThat(new LoadSimulation(scenario, seed).runLoad().deposedHonestLaneLeaderCount())
+        .isZero();
+  }
+
+  /** It ends at the first run with a leader change. */
   @Test
   @ExpectedToFail(
       value = "Bug 530: an overload of slow machines deposes correct leaders",

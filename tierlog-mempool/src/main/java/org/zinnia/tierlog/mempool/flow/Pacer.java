@@ -85,6 +85,11 @@ public final class Pacer {
    */
   private static final int ROUND_COST_INTERVAL_MS = 50;
 
+  // A demand may exceed the order window by one batch in this part of a lane timeout, and up to
+  // this multiple of the window.
+  private static final int DEMAND_INTERVAL_DIVISOR = 3;
+  private static final int MAX_DEMAND_ORDER_WINDOWS = 3;
+
   private final LoadMeter load;
   private final int lane;
   private final Timing timing;
@@ -101,6 +106,7 @@ public final class Pacer {
   private long minVoteWindow;
   private boolean isLogEmpty;
   private long firstProposalMs = Long.MAX_VALUE;
+  private long nextDemandBatchMs = Long.MIN_VALUE;
 
   private long backlogUpdatedMs = Long.MAX_VALUE;
   private long throttlingStartMs;
@@ -143,21 +149,35 @@ public final class Pacer {
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
+    return computeBatchLimit(unorderedCost, 1, nowMs);
+  }
+
+  /**
+   * Like {@link #getBatchLimit}, while a validator's demand waits. A leader that lags behind tier 2
+   * counts batches as unordered that its validators know to be ordered, so they do not excuse it.
+   */
+  public long getDemandBatchLimit(long unorderedCost, long nowMs) {
+    return computeBatchLimit(
+        unorderedCost, nowMs >= nextDemandBatchMs ? MAX_DEMAND_ORDER_WINDOWS : 1, nowMs);
+  }
+
+  private long computeBatchLimit(long unorderedCost, int orderWindowFactor, long nowMs) {
     double reserveRate = reserveShare * loadBeforeBacklog;
     long voteWindow = Math.max(minVoteWindow, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
 
     long orderWindow =
         Math.min(
             maxOrderWindow,
-            Math.max(
-                MIN_ORDER_VOTE_WINDOWS * minVoteWindow,
-                Math.max(
-                    order.getWindow(getAssumedOrderRate()),
-                    order.getWindow(
-                            usesLargeBatches()
-                                ? LARGE_BATCH_ORDER_FACTOR * order.getCostPerMs()
-                                : 0)
-                        + order.computeStallCost(timing.roundTripMs(), nowMs))));
+            orderWindowFactor
+                * Math.max(
+                    MIN_ORDER_VOTE_WINDOWS * minVoteWindow,
+                    Math.max(
+                        order.getWindow(getAssumedOrderRate()),
+                        order.getWindow(
+                                usesLargeBatches()
+                                    ? LARGE_BATCH_ORDER_FACTOR * order.getCostPerMs()
+                                    : 0)
+                            + order.computeStallCost(timing.roundTripMs(), nowMs))));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
@@ -230,6 +250,7 @@ public final class Pacer {
     order.onSent(height, cost, nowMs);
 
     proposalTimesMs.put(height, nowMs);
+    nextDemandBatchMs = nowMs + timing.laneTimeoutMs() / DEMAND_INTERVAL_DIVISOR;
     firstProposalMs = Math.min(firstProposalMs, nowMs);
     isLogEmpty &= nowMs - firstProposalMs < (long) EMPTY_LOG_TARGET_DELAYS * timing.targetDelayMs();
   }

@@ -15,6 +15,9 @@ final class BatchedSequences {
   private final StreamCounters counters;
   private final Map<StreamKey, BundleHeader> lastBundles = new HashMap<>();
 
+  /** Bundles whose predecessors the log has ordered in blocks that this replica may still lack. */
+  private final Map<StreamKey, BundleHeader> orderableBundles = new HashMap<>();
+
   BatchedSequences(StreamCounters counters) {
     this.counters = counters;
   }
@@ -31,7 +34,17 @@ final class BatchedSequences {
     }
   }
 
+  /** Records that a correct replica has seen all predecessors of the bundle ordered. */
+  void addOrderableBundle(BundleHeader header) {
+    if (header.firstSequence() > getNextSequence(header)) {
+      orderableBundles.put(new StreamKey(header), header);
+    }
+  }
+
   void removeOrdered() {
+    orderableBundles
+        .values()
+        .removeIf(header -> header.firstSequence() <= counters.getNextSequence(header.stream()));
     lastBundles.values().removeIf(header -> counters.isOrdered(header) || isRevoked(header));
   }
 
@@ -53,8 +66,13 @@ final class BatchedSequences {
   }
 
   private long getNextSequence(BundleHeader header) {
-    BundleHeader last = lastBundles.get(new StreamKey(header));
+    StreamKey key = new StreamKey(header);
+    BundleHeader last = lastBundles.get(key);
+    BundleHeader orderable = orderableBundles.get(key);
     return Math.max(
-        counters.getNextSequence(header.stream()), last == null ? 0 : last.getEndSequence());
+        counters.getNextSequence(header.stream()),
+        Math.max(
+            last == null ? 0 : last.getEndSequence(),
+            orderable == null ? 0 : orderable.firstSequence()));
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.mempool.queue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -38,6 +40,8 @@ final class BundleQueue {
   private final Map<FlowId, ScheduledFlow> flows = new LinkedHashMap<>();
 
   private final Map<Integer, Long> unorderedCostsByMember = new HashMap<>();
+
+  private final Map<Integer, BundleHeader> lastDemandsByValidator = new HashMap<>();
 
   /** The finish tag of the last bundle that was served, in cost per weight. */
   private double virtualTime;
@@ -80,6 +84,12 @@ final class BundleQueue {
     return flows.values().stream().anyMatch(flow -> findReadyBundle(flow) != null);
   }
 
+  /** Like {@link #hasReadyBundle}, for the validators' demands alone. */
+  boolean hasReadyDemand() {
+    return flows.values().stream()
+        .anyMatch(flow -> flow.id.kind() == FlowKind.DEMANDED && findReadyBundle(flow) != null);
+  }
+
   void clear() {
     flows.clear();
     finishTags.clear();
@@ -92,8 +102,19 @@ final class BundleQueue {
         .offerBundle(bundle, maxCost);
   }
 
-  /** Queues the demand of {@code validator} in place of its previous one. */
+  /**
+   * Queues the demand of {@code validator} in place of its previous one. A correct validator
+   * demands only a bundle whose predecessors are ordered, so more than f equal demands close a gap
+   * that a leader still sees because it lags behind tier 2.
+   */
   void setDemand(int validator, VerifiedBundle bundle) {
+    BundleHeader header = bundle.getHeader();
+    lastDemandsByValidator.put(validator, header);
+    if (Collections.frequency(lastDemandsByValidator.values(), header)
+        > Quorums.getFaultTolerance(committeeSize)) {
+      sequences.addOrderableBundle(header);
+      budget.addOrderableBundle(header);
+    }
     FlowId id = new FlowId(validator, FlowKind.DEMANDED);
     flows.remove(id);
     getFlow(id).offerBundle(bundle, Long.MAX_VALUE);

@@ -69,6 +69,13 @@ final class ExecutionBudget {
     }
   }
 
+  /** Makes a bundle count although this replica still sees a gap before it. */
+  void addOrderableBundle(BundleHeader header) {
+    if (backlog.isMeasured()) {
+      sequences.addOrderableBundle(header);
+    }
+  }
+
   /** Reports a block, whose instructions are no longer only batched. */
   void onOrdered() {
     nextCount.expire();
@@ -113,6 +120,7 @@ final class ExecutionBudget {
   private void countBatchedInstructions() {
     batchedCounts.clear();
     sequences.resetBranch(List.of());
+    sequences.removeOrdered();
     for (Lane lane : lanes) {
       if (lane.equals(ownLane)
           || (!lane.isSuspended() && lane.getWaitingMs() < 2L * timing.targetDelayMs())) {

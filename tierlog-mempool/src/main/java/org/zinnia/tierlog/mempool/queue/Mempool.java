@@ -121,10 +121,7 @@ public final class Mempool {
       hasReadBranch = true;
       sequences.resetBranch(lane.getChain().getPath(0, parent));
     }
-    long maxCost =
-        queue.hasReadyBundle()
-            ? pacer.getBatchLimit(lane.getChain().getCost(parent), clock.getNowMs())
-            : 0;
+    long maxCost = queue.hasReadyBundle() ? getBatchLimit(lane.getChain().getCost(parent)) : 0;
     BatchBody body =
         maxCost > 0
             ? BatchBody.concatenate(queue.takeBundles(maxCost, lane.getChain().getPath(0, parent)))
@@ -136,6 +133,13 @@ public final class Mempool {
       grants.endThrottling();
     }
     return body;
+  }
+
+  private long getBatchLimit(long unorderedCost) {
+    long limit = pacer.getBatchLimit(unorderedCost, clock.getNowMs());
+    return limit <= 0 && queue.hasReadyDemand()
+        ? pacer.getDemandBatchLimit(unorderedCost, clock.getNowMs())
+        : limit;
   }
 
   /** Reports a proposed body, of which {@code chunkedBytes} were sent ahead in chunks. */

@@ -54,6 +54,21 @@ class BundleQueueTest {
     assertThat(takeBundles(2L * LARGE_BYTES)).contains(other);
   }
 
+  /** Bug 530: the leader had not yet committed the block that orders the bundle's predecessor. */
+  @Test
+  void aBundleAfterAGapIsServedOnlyIfMoreThanFValidatorsDemandIt() {
+    VerifiedBundle bundle = createBundle(0, 0, 5, 100);
+
+    queue.setDemand(1, bundle);
+    queue.setDemand(1, bundle);
+    queue.setDemand(2, createBundle(0, 0, 7, 100));
+    assertThat(queue.hasReadyBundle()).isFalse();
+
+    queue.setDemand(3, bundle);
+    assertThat(queue.hasReadyDemand()).isTrue();
+    assertThat(takeBundles(Limits.MAX_BATCH_BYTES)).containsExactly(bundle);
+  }
+
   /** Bug 801: the leader dropped the end of a stream that was within its member's limit. */
   @Test
   void copiesWithOtherBoundariesDisplaceNoInstruction() {
