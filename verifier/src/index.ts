@@ -14,5 +14,12 @@ export {
   type Leg,
   parseInstruction,
 } from "./instruction.js";
-export { parseJson, type Receipt, readJson, readReceipt, verifyReceipt } from "./receipt.js";
+export {
+  parseJson,
+  type Receipt,
+  readJson,
+  readReceipt,
+  type VerifiedReceipt,
+  verifyReceipt,
+} from "./receipt.js";
 export { listStatementLines, type StatementLine } from "./statement.js";

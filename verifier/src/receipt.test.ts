@@ -93,7 +93,7 @@ test("rejects the outcome that another log has at the same index", () => {
   }
 });
 
-test("rejects the outcome of the other log of a plan that started no term", () => {
+test("proves no outcome of the other log of a plan that started no term", () => {
   const planGenesis = readTestData("termless-plan/genesis.json") as Genesis;
   const discarded = readTestData("termless-plan/discarded.json") as Receipt;
   const resumed = readTestData("termless-plan/resumed.json") as Receipt;
@@ -105,9 +105,26 @@ test("rejects the outcome of the other log of a plan that started no term", () =
     [discarded, resumed],
   ] as const) {
     const forged = { ...own, outcome, outcome_proof };
-    assert.throws(() => verifyReceipt(planGenesis, forged), /may be of another log/);
+    const verified = verifyReceipt(planGenesis, forged);
+    assert.equal(verified.outcome, undefined);
+    assert.match(verified.unprovenOutcomeCause ?? "", /may be of another log/);
   }
 });
+
+for (const [name, expected] of [
+  ["same-block", /^valid: 1:\d+:0 is saved at index \d+; .*, outcome settled\n$/],
+  ["later-block", /^valid: 1:\d+:0 is saved .*NOT PROVEN: .*another log.*read --id 1:\d+:0 /],
+] as const) {
+  test(`accepts the receipt ${name} of a busy log of release 0.2.0`, () => {
+    const program = fileURLToPath(new URL("verify.js", import.meta.url));
+    const files = ["genesis", name].map((file) => resolveTestData(`busy-0.2.0/${file}.json`));
+
+    const { status, stdout } = spawnSync(process.execPath, [program, ...files]);
+
+    assert.match(stdout.toString(), expected);
+    assert.equal(status, 0);
+  });
+}
 
 test("finds the root after an instruction's block in a proof against a later log", () => {
   const saved = Decoder.decodeHex(receipt.saved_checkpoint, readSavedCheckpoint);

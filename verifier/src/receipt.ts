@@ -13,7 +13,12 @@ import {
 import { createFirstEpoch, createNextEpoch, type Genesis, listApplications } from "./cluster.js";
 import { check, computeSha256, Decoder, parseHex } from "./encoding.js";
 import { readOutcomeProof, verifyOutcome } from "./outcome.js";
-import { computeRootAfterBlock, readInstructionProof, verifyInstruction } from "./proof.js";
+import {
+  computeRootAfterBlock,
+  type LogEntry,
+  readInstructionProof,
+  verifyInstruction,
+} from "./proof.js";
 import { areOfOneLog, mayPrecedeTermlessPlan } from "./term.js";
 
 export interface Receipt {
@@ -28,6 +33,13 @@ export interface Receipt {
   outcome?: string;
   outcome_proof?: string;
   schema_proof?: string;
+}
+
+export interface VerifiedReceipt extends LogEntry {
+  outcome: string | undefined;
+  isOfLedger: boolean;
+  /** Set if the file claims an outcome that cannot be tied to the instruction's log. */
+  unprovenOutcomeCause?: string;
 }
 
 /** Parses every number as a bigint, because indexes and balances have 64 bits. */
@@ -75,7 +87,7 @@ function isLedgerReceipt(genesis: Genesis, receipt: Receipt, number: bigint) {
 }
 
 /** Returns the instruction, its position and any proven outcome, or throws if it is invalid. */
-export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
+export function verifyReceipt(genesis: Genesis, receipt: Receipt): VerifiedReceipt {
   const hasOutcome = receipt.format === "tierlog-outcome-receipt/1";
   check(hasOutcome || receipt.format === "tierlog-receipt/1", `format is ${receipt.format}`);
   const fieldCount = hasOutcome ? 11 + Number(receipt.schema_proof !== undefined) : 8;
@@ -106,12 +118,11 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
     Decoder.decodeHex(encoded, readOrderCertificate),
   );
   check(areOfOneLog([saved.order, order], boundaries), "the outcome is of another log");
-  check(
+  const isLinked =
     !(mayPrecedeTermlessPlan(saved.order, epoch) || mayPrecedeTermlessPlan(order, outcomeEpoch)) ||
-      order.checkpoint.logRoot.equals(saved.order.checkpoint.logRoot) ||
-      order.checkpoint.logRoot.equals(computeRootAfterBlock(proof)),
-    "the outcome may be of another log: a certificate from before protocol version 3 does not show whether a recovery plan has discarded it. Ask a member for a new receipt",
-  );
+    order.checkpoint.logRoot.equals(saved.order.checkpoint.logRoot) ||
+    order.checkpoint.logRoot.equals(computeRootAfterBlock(proof)) ||
+    saved.order.vote.committed?.hash.equals(outcomeProof.summary.block.hash) === true;
   const isOfLedger = isLedgerReceipt(genesis, receipt, order.checkpoint.epoch);
   check(
     isOfLedger === (receipt.schema_proof === undefined),
@@ -119,5 +130,9 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt) {
   );
   const outcome = verifyOutcome(outcomeProof, entry.index, receipt.schema_proof);
   check(receipt.outcome === outcome, `the proof shows the outcome ${outcome}`);
+  if (!isLinked) {
+    const unprovenOutcomeCause = `the outcome at index ${entry.index} may be of another log: a certificate from before protocol version 3 does not show whether a recovery plan has discarded it. Once the cluster has that version, a member can get a new receipt with: tierlog read --id ${entry.id} --wait-outcome --receipt FILE`;
+    return { ...entry, outcome: undefined, isOfLedger, unprovenOutcomeCause };
+  }
   return { ...entry, outcome, isOfLedger };
 }

@@ -14,10 +14,12 @@ const escapeLine = (text: string) =>
   text.replace(/[^ -~]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
 
 function describeReceipt(genesis: Genesis, receipt: Receipt): string {
-  const { id, index, instruction, outcome, isOfLedger } = verifyReceipt(genesis, receipt);
+  const verified = verifyReceipt(genesis, receipt);
+  const { id, index, instruction, outcome, isOfLedger, unprovenOutcomeCause } = verified;
+  const cause = unprovenOutcomeCause === undefined ? "" : `: ${unprovenOutcomeCause}`;
   // A saved transfer has moved money only if its outcome is settled.
   const subject = isOfLedger ? describeInstruction(instruction) : "application_instruction";
-  return `${id} is saved at index ${index}; ${subject}, outcome ${outcome ?? "NOT PROVEN"}`;
+  return `${id} is saved at index ${index}; ${subject}, outcome ${outcome ?? "NOT PROVEN"}${cause}`;
 }
 
 function describeFeedPage(genesis: Genesis, page: FeedPage): string {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * @param savedBy the time of the receipt's checkpoint, which may be later than the instruction's
  *     block
  * @param time the time of that block; null, like {@code outcome}, unless the receipt proves it
+ * @param unprovenOutcomeCause present if the file claims an outcome that it does not prove
  */
 record ReceiptResult(
     String receipt,
@@ -29,7 +30,8 @@ record ReceiptResult(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable InstructionFields instruction,
     @Nullable String savedBy,
     @Nullable String time,
-    @Nullable String outcome) {
+    @Nullable String outcome,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String unprovenOutcomeCause) {
   record TransferFields(String payer, String payee, long amount) {}
 
   static ReceiptResult createValid(Path file, Receipt receipt, boolean isOfLedger) {
@@ -55,28 +57,35 @@ record ReceiptResult(
             .getBlock()
             .map(block -> Instant.ofEpochMilli(block.timestampMs()).toString())
             .orElse(null),
-        receipt.getOutcomeCode().map(OutcomeCode::name).orElse(null));
+        receipt.getOutcomeCode().map(OutcomeCode::name).orElse(null),
+        receipt.getUnprovenOutcomeCause().orElse(null));
   }
 
   static ReceiptResult createInvalid(Path file, @Nullable String cause) {
     return new ReceiptResult(
-        file.toString(), false, cause, null, null, null, null, null, null, null, null);
+        file.toString(), false, cause, null, null, null, null, null, null, null, null, null);
   }
 
   String formatText() {
     if (!valid) {
       return receipt + ": INVALID: " + cause;
     }
-    return "%s: valid: %s is saved at index %d, SHA-256 %s; %s, %s"
+    return "%s: valid: %s is saved at index %d, SHA-256 %s; %s, %s, outcome %s"
         .formatted(
             receipt,
             id,
             index,
             payloadSha256,
             formatInstruction(),
-            outcome == null
-                ? "by " + savedBy + ", outcome NOT PROVEN"
-                : "at " + time + ", outcome " + outcome);
+            time == null ? "by " + savedBy : "at " + time,
+            formatOutcome());
+  }
+
+  private String formatOutcome() {
+    if (outcome != null) {
+      return outcome;
+    }
+    return unprovenOutcomeCause == null ? "NOT PROVEN" : "NOT PROVEN: " + unprovenOutcomeCause;
   }
 
   private String formatInstruction() {

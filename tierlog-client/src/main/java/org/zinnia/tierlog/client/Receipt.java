@@ -38,9 +38,12 @@ public final class Receipt {
 
   private final @Nullable ExecutionProof executionProof;
 
+  /** Whether {@link #executionProof} is present and {@link #isLinkedTo linked}. */
+  private final boolean isOutcomeProven;
+
   Receipt(
       LogEntry entry, BundleHeader bundle, Evidence evidence, Supplier<InstructionProof> proof) {
-    this(entry, bundle, evidence, proof, null);
+    this(entry, bundle, evidence, proof, null, /* isOutcomeProven= */ false);
   }
 
   private Receipt(
@@ -48,7 +51,9 @@ public final class Receipt {
       BundleHeader bundle,
       Evidence evidence,
       Supplier<InstructionProof> proof,
-      @Nullable ExecutionProof executionProof) {
+      @Nullable ExecutionProof executionProof,
+      boolean isOutcomeProven) {
+    this.isOutcomeProven = isOutcomeProven;
     this.executionProof = executionProof;
     this.entry = entry;
     this.bundle = bundle;
@@ -68,7 +73,8 @@ public final class Receipt {
   }
 
   /**
-   * Adds a proof that has been verified, whose epoch {@code epochs} has reached.
+   * Adds a proof that has been verified, whose epoch {@code epochs} has reached. Unless it is
+   * {@link #isLinkedTo linked}, it adds only the block's time.
    *
    * @throws InvalidProofException if the two are of different logs, in which the same index may
    *     hold different instructions
@@ -87,12 +93,6 @@ public final class Receipt {
         computeRootAfterBlock().equals(execution.blockProof().current().verifyChain().logRoot()),
         "the instruction and the block at index %d are of different logs",
         getIndex());
-    InvalidProofException.checkProof(
-        isLinkedTo(execution, epochs),
-        "the outcome at index %d may be of another log: a certificate from before protocol version %d does not show whether a recovery plan has discarded it. Once the cluster has that version, get a new receipt with: tierlog read --id %s --wait-outcome --receipt FILE",
-        getIndex(),
-        ProtocolVersion.PLAN_TERMS,
-        getId());
     List<OrderCertificate> boundaries =
         epochs.getBoundaries(Math.max(getCheckpoint().epoch(), execution.getEpoch()));
     return new Receipt(
@@ -100,12 +100,14 @@ public final class Receipt {
         bundle,
         new Evidence(evidence.clusterId(), boundaries, evidence.saved()),
         proof,
-        execution);
+        execution,
+        isLinkedTo(execution, epochs));
   }
 
   /**
    * Returns whether the outcome's certificate has a log root that this receipt's proof implies, or
-   * the terms of both certificates tell their logs.
+   * certifies the state after this receipt's checkpoint, or the terms of both certificates tell
+   * their logs.
    */
   boolean isLinkedTo(ExecutionProof execution, EpochChain epochs) {
     OrderCertificate order = execution.outcomeProof().order();
@@ -113,7 +115,12 @@ public final class Receipt {
     return Stream.of(evidence.saved().order(), order)
             .noneMatch(certificate -> mayPrecedeTermlessPlan(certificate, epochs))
         || logRoot.equals(getCheckpoint().logRoot())
-        || logRoot.equals(computeRootAfterBlock());
+        || logRoot.equals(computeRootAfterBlock())
+        || execution
+            .outcomeProof()
+            .summary()
+            .block()
+            .equals(evidence.saved().order().certificate().getCommitted());
   }
 
   private static boolean mayPrecedeTermlessPlan(OrderCertificate order, EpochChain epochs) {
@@ -131,12 +138,25 @@ public final class Receipt {
   /** Returns the outcome, if this receipt {@link TierlogClient#proveOutcome proves} it. */
   public Optional<OutcomeCode> getOutcomeCode() {
     return Optional.ofNullable(executionProof)
+        .filter(_ -> isOutcomeProven)
         .map(execution -> execution.getOutcomes().getOutcome(getIndex()));
+  }
+
+  /**
+   * Returns why the outcome that this receipt's file claims is not proven, and how to renew it. It
+   * is empty if the file claims no outcome, or proves it.
+   */
+  public Optional<String> getUnprovenOutcomeCause() {
+    return executionProof == null || isOutcomeProven
+        ? Optional.empty()
+        : Optional.of(
+            "the outcome at index %d may be of another log: a certificate from before protocol version %d does not show whether a recovery plan has discarded it. Once the cluster has that version, a member can get a new receipt with: tierlog read --id %s --wait-outcome --receipt FILE"
+                .formatted(getIndex(), ProtocolVersion.PLAN_TERMS, getId()));
   }
 
   /** Returns whether this receipt proves the outcome of a jar, and not of the built-in ledger. */
   public boolean hasJarOutcome() {
-    return executionProof != null && executionProof.schemaProof() != null;
+    return isOutcomeProven && executionProof != null && executionProof.schemaProof() != null;
   }
 
   /**
@@ -149,7 +169,7 @@ public final class Receipt {
     return getOutcomeCode().map(outcome -> Outcome.fromCode((byte) outcome.code()));
   }
 
-  /** Returns the block that ordered the instruction, if this receipt proves the outcome. */
+  /** Returns the block that ordered the instruction, if this receipt has an outcome proof. */
   public Optional<BlockBounds> getBlock() {
     return Optional.ofNullable(executionProof)
         .map(execution -> execution.blockProof().verifyBounds(_ -> true));

@@ -55,7 +55,9 @@ public final class ReceiptVerifier {
   }
 
   /**
-   * Verifies every part of a receipt. The result does not depend on what was verified earlier.
+   * Verifies every part of a receipt. The result does not depend on what was verified earlier. An
+   * outcome that cannot be tied to the instruction's log is {@link Receipt#getUnprovenOutcomeCause
+   * left out}.
    *
    * @throws InvalidProofException naming the first check that fails
    */

@@ -48,6 +48,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountsProof;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
+import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 import org.zinnia.tierlog.protocol.state.QueryResult;
@@ -408,7 +409,14 @@ public final class TierlogClient implements AutoCloseable {
             execution ->
                 renewUnlessLinked(receipt, execution)
                     .thenApply(
-                        current -> current.withExecution(execution, cluster.getEpochs().copy())));
+                        current -> current.withExecution(execution, cluster.getEpochs().copy())))
+        .thenApply(TierlogClient::requireProvenOutcome);
+  }
+
+  private static Receipt requireProvenOutcome(Receipt receipt) {
+    Optional<String> cause = receipt.getUnprovenOutcomeCause();
+    InvalidProofException.checkProof(cause.isEmpty(), "%s", cause.orElse(""));
+    return receipt;
   }
 
   /** A later certificate of the same block may be {@link Receipt#isLinkedTo linked}. */

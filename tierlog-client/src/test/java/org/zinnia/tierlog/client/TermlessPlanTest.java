@@ -39,7 +39,7 @@ class TermlessPlanTest extends ClientTestBase {
   }
 
   @Test
-  void aFileWithOnlyTheOutcomeProofOfTheDiscardedLogIsInvalid() throws Exception {
+  void aFileWithOnlyTheOutcomeProofOfTheDiscardedLogProvesNoOutcome() throws Exception {
     saveInBothLogs();
     ReceiptFile file = unpaid.toFile();
     ExecutionProof settled = dropped.toFile().execution();
@@ -55,10 +55,16 @@ class TermlessPlanTest extends ClientTestBase {
             new ExecutionProof(
                 Outcome.SETTLED, settled.outcomeProof(), file.execution().blockProof()));
 
-    assertThatThrownBy(
-            () ->
-                new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged))
-        .hasMessageContainingAll("may be of another log", "get a new receipt");
+    Receipt verified =
+        new ReceiptVerifier(cluster.getGenesis(), FakeCluster.CRYPTO).verifyReceipt(forged);
+
+    assertThat(verified.getEntry()).isEqualTo(unpaid.getEntry());
+    assertThat(verified.getOutcome()).isEmpty();
+    assertThat(verified.getOutcomeCode()).isEmpty();
+    assertThat(verified.getUnprovenOutcomeCause().orElseThrow())
+        .contains("may be of another log", "get a new receipt");
+    assertThat(connectFifoClient().proveOutcome(verified).join().getOutcome())
+        .contains(Outcome.INSUFFICIENT_FUNDS);
   }
 
   @Test

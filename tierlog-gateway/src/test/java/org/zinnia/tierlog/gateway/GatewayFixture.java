@@ -48,6 +48,8 @@ final class GatewayFixture implements AutoCloseable {
   /** Of the next gateway, or 0 for a free one. */
   int peerPort;
 
+  private int httpPort;
+
   /** Of every gateway, including those that run. */
   volatile AuditLog.Sink auditSink = Logger.getLogger(Gateway.class.getPackageName())::info;
 
@@ -58,9 +60,18 @@ final class GatewayFixture implements AutoCloseable {
 
   GatewayFixture(FakeCluster cluster, Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException {
+    this(cluster, directory, requestTimeout, tls, 0);
+  }
+
+  /** {@code httpPort} lets a test call the first gateway while this constructor blocks. */
+  GatewayFixture(
+      FakeCluster cluster, Path directory, Duration requestTimeout, TlsFiles tls, int httpPort)
+      throws IOException {
     this.cluster = cluster;
+    this.httpPort = httpPort;
     context = new ClientContext(cluster.getGenesis(), CRYPTO, 1);
     gateway = startGateway(0, directory, requestTimeout, tls);
+    this.httpPort = 0;
   }
 
   /** Blocks until {@code condition} holds, or the test times out. */
@@ -113,7 +124,7 @@ final class GatewayFixture implements AutoCloseable {
             directory.resolve("checkpoints"),
             RETENTION,
             requestTimeout,
-            address,
+            new InetSocketAddress(address.getAddress(), httpPort),
             address,
             new InetSocketAddress(address.getAddress(), peerPort),
             tls,

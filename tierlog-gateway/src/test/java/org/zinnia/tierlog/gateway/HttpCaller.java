@@ -13,8 +13,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls one gateway over HTTP. */
-record HttpCaller(Gateway gateway) {
+record HttpCaller(int port) {
   private static final HttpClient CLIENT = HttpClient.newHttpClient();
+
+  HttpCaller(Gateway gateway) {
+    this(gateway.getHttpPort());
+  }
 
   static JsonNode parseJson(HttpResponse<String> response) {
     return JsonMapper.shared().readTree(response.body());
@@ -52,6 +56,6 @@ record HttpCaller(Gateway gateway) {
   }
 
   private HttpRequest.Builder createRequest(String path) {
-    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + gateway.getHttpPort() + path));
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path));
   }
 }

@@ -2,13 +2,19 @@ package org.zinnia.tierlog.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.zinnia.tierlog.gateway.IsoFiles.createFile;
 import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,21 +68,34 @@ class RecoveryPlanRequestTest {
   @Test
   void servesNoClusterInWhichAPlanMayStartNoTerm(@TempDir Path directory) throws Exception {
     FakeCluster cluster = FakeCluster.createWithVersion(ProtocolVersion.PLAN_TERMS - 1);
+    int httpPort;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      httpPort = socket.getLocalPort();
+    }
+    HttpCaller earlyCaller = new HttpCaller(httpPort);
     FutureTask<GatewayFixture> start =
-        new FutureTask<>(() -> new GatewayFixture(cluster, directory, Duration.ofMinutes(1), null));
+        new FutureTask<>(
+            () -> new GatewayFixture(cluster, directory, Duration.ofMinutes(1), null, httpPort));
     try (CapturedLog log = new CapturedLog()) {
       Thread.ofPlatform().daemon().start(start);
       GatewayFixture.waitUntil(
           () -> log.getLines().stream().anyMatch(line -> line.contains("runs protocol version 2")));
     }
-    assertThat(start.isDone()).isFalse();
+    assertThatThrownBy(() -> start.get(5, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    for (HttpResponse<String> response :
+        List.of(
+            earlyCaller.sendGet("/v1/accounts/0:0/balance"),
+            earlyCaller.sendGet("/v1/payments/key"),
+            earlyCaller.postPayment("key", 1).join())) {
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).contains("runs protocol version 2");
+    }
 
     cluster.activateNextVersion();
     cluster.activateNextVersion();
 
-    try (GatewayFixture upgraded = start.get()) {
-      assertThat(new HttpCaller(upgraded.gateway).postPayment("key", 1).join().statusCode())
-          .isEqualTo(201);
+    try (GatewayFixture _ = start.get()) {
+      assertThat(earlyCaller.postPayment("key", 1).join().statusCode()).isEqualTo(201);
     }
   }
 
