@@ -33,6 +33,9 @@ so `audit` failed a jar that had found the JDK's tools as services. The tester a
 Wrapping the JDK's list of extended providers hid nothing at first: after a miss, the JDK finds the same module again as a service, so that registration is removed too. Its cache of two look-ups is flushed
 before a version 4 call. The XSLT processor creates the locale of `xsl:sort lang` itself, so a jar with such a stylesheet is refused.
 
+An independent model tester then found that `DecimalStyle.getAvailableLocales()` escaped, because it returns a set. It is rewritten now, and `JarEnvironmentTest` failed before that.
+A listing of the public methods of the `java.*` modules that return locales showed no other static list of them.
+
 **Limits,** all by reading:
 
 - A jar can still obtain a locale by reflection, by deserialization, or through a stylesheet that it builds at run time. It is not sandboxed.

@@ -42,7 +42,7 @@ final class LocaleRewriter {
           "java/util/Locale\\.((<init>|of|forLanguageTag|availableLocales) .*"
               + "|(?!(ROOT|ENGLISH|US) )\\w+ Ljava/util/Locale;)"
               + "|java/util/Locale\\$Builder\\.build .*"
-              + "|java/.*\\.getAvailableLocales \\(\\)\\[Ljava/util/Locale;");
+              + "|java/(text|util|time/format)/\\w+\\.getAvailableLocales .*");
 
   private LocaleRewriter() {}
 
@@ -139,6 +139,8 @@ final class LocaleRewriter {
     if (name.equals(ConstantDescs.INIT_NAME)) {
       name = "of";
       type = type.changeReturnType(LOCALE);
+    } else if (type.returnType().equals(ConstantDescs.CD_Set)) {
+      name = "getAvailableLocaleSet";
     } else if (name.equals("build")) {
       type = type.insertParameterTypes(0, method.owner().asSymbol());
     }

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.runtime.jar;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.Checks;
 
@@ -20,6 +22,11 @@ public final class PortableLocales {
         "an application cannot use the locale %s, expected ROOT, ENGLISH or US",
         locale);
     return locale;
+  }
+
+  /** Replaces {@code DecimalStyle.getAvailableLocales}. */
+  public static Set<Locale> getAvailableLocaleSet() {
+    return new LinkedHashSet<>(LOCALES);
   }
 
   // The following names are those of the methods that they replace.

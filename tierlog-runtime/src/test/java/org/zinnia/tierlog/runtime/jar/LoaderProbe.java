@@ -10,6 +10,7 @@ import java.net.URL;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.text.NumberFormat;
+import java.time.format.DecimalStyle;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -106,6 +107,7 @@ public final class LoaderProbe implements Application, ApplicationFactory {
       case "locale-field" -> (name.equals("en") ? Locale.ENGLISH : Locale.GERMAN) != null;
       case "locale-count" ->
           NumberFormat.getAvailableLocales().length == Integer.parseInt(name)
+              && DecimalStyle.getAvailableLocales().size() == Integer.parseInt(name)
               && Locale.availableLocales().count() == Integer.parseInt(name);
       case "bundle" -> ResourceBundle.getBundle(name, Locale.ROOT).containsKey("key");
       case "context-resource" ->
