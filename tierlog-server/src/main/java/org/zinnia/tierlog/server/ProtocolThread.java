@@ -23,6 +23,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 import org.zinnia.tierlog.replica.Replica;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
 import org.zinnia.tierlog.replica.ReplicaStatus;
 import org.zinnia.tierlog.replica.sync.NodeIdentity;
 import org.zinnia.tierlog.server.api.AllowanceQueries;
@@ -70,6 +71,7 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   private final CoalescingTask pollTask;
   private final CoalescingTask replyRequestTask;
   private volatile @Nullable ReplicaStatus status;
+  private volatile Runnable syncingStatusListener = () -> {};
 
   private volatile @Nullable Replica replica;
   private boolean isStatusLogStarted;
@@ -107,6 +109,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
 
   ReplicaTimers getTimers() {
     return timers;
+  }
+
+  /** Sets what runs after a status of a syncing replica has been replaced. It must not block. */
+  void setSyncingStatusListener(Runnable listener) {
+    syncingStatusListener = listener;
   }
 
   /** Logs how the status has changed since the replica's start, and every later change. */
@@ -277,7 +284,11 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
               + Math.max(
                   MIN_STATUS_INTERVAL_MS, target.getEpoch().getParameters().laneIntervalMs() / 3);
 
+      ReplicaLifecycle previousLifecycle = getStatus().lifecycle();
       status = target.getStatus();
+      if (previousLifecycle == ReplicaLifecycle.SYNCING) {
+        syncingStatusListener.run();
+      }
       logStatusChanges();
     } else {
       // A halted replica requests no further poll, and its status must still be published.

@@ -170,6 +170,8 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
                   transport::chargeMisbehavior,
                   transport.getEgress(),
                   readThreadCount));
+      // The new status may end a deferral of DeferringRunner, and no commit need follow.
+      protocol.setSyncingStatusListener(workers::requestExecution);
       Network network = hooks.decorateNetwork(transport);
       protocol.startReplica(
           clockReference.readOffsetMs(),
