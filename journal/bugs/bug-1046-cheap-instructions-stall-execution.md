@@ -1,6 +1,6 @@
 # Bug 1046: one member's rejected instructions stall everybody's execution
 
-Fixed for a sustained flood, and open for a burst of costly instructions after cheap ones. An independent model tester found it. One member sent 300,000 voids a second of a reservation with 64 legs to which it was no party. Another member waited 15 to 24 s at the median for outcomes, and up to 14 s for receipts.
+Fixed for a sustained flood, and open for bursts of costly instructions and for a lying leader or validator. An independent model tester found it. One member sent 300,000 voids a second of a reservation with 64 legs to which it was no party. Another member waited 15 to 24 s at the median for outcomes, and up to 14 s for receipts.
 
 **Cause.** Lanes charge a member for bytes and bundles, and nothing charges execution. That void has 18 bytes, decoded all legs before it was rejected, and can be repeated for ever. A short post did the same, and a malformed instruction threw an exception.
 
@@ -17,7 +17,8 @@ A flood of very short instructions, or of a jar's costly ones, could still excee
 | Charge each instruction a minimum size | The windows follow the delivered rate, so they would grow with the charge. It says nothing about a jar's cost |
 
 **Second fix.** The second design, with answers to its obstacles; [the execution budget](../../docs/internals/lanes.md#the-execution-budget) has the rules. Every replica times each run. A leader takes a member's bundles only while
-less than 0.9 s of its work waits, so a member may use the whole thread if nobody else needs it. Validators withhold their votes from a leader that ignores this, and an actual delay earns a penalty.
+less than 0.9 s of its work waits, so a member may use the whole thread if nobody else needs it. At first, validators withheld their votes from a leader that ignored this, and an actual delay earned a penalty.
+Both were deleted, as was the assumed time of a quiet member: see bugs [1320](bug-1320-penalties-lock-out-honest-members.md) and [1321](bug-1321-measured-times-depose-leader.md). The table and the costs below predate that.
 No outcome and no block's validity changes, so it applies under version 4 too. The simulator reports no times, so its seeds do not cover it.
 
 Member 3 floods for 20 s, and member 0 sends ten instructions a second. All processes shared 4 cores of a busy machine; one run each, and the first row's "before" is the build with the first fix.
@@ -34,12 +35,12 @@ Member 3 floods for 20 s, and member 0 sends ten instructions a second. All proc
 The first script for a jar held without any fix, because its tokens named no application and the jar was never called.
 
 **Still open.** A time is known only once it has been used. A leader cannot split a bundle, and an estimate from cheap instructions admits many costly ones. One bundle of 4,096 instructions of 1 ms delayed
-member 0's outcomes by up to 10.9 s and its receipts by up to 4.3 s (measured with CPU time). The penalty limits how often, but it is at most 60 s. Closing this needs a deterministic count of a jar's work, and execution that defers
+member 0's outcomes by up to 10.9 s and its receipts by up to 4.3 s (measured with CPU time). A member can repeat such a burst at will, and a lying leader or validator can ignore the budget. Closing this needs a deterministic count of a jar's work, and execution that defers
 instructions past their block. A jar's `endBlock` and the hashing of rows are charged to nobody.
 
 **Tests.** `RejectionCostTest` and `LedgerEncodingTest.truncatedInstructionCreatesNoStackTrace` failed before the fix: 2,000 voids allocated 37 MB, against 2.8 MB for an unknown reservation. A first test of the
 truncated instruction ran through the test kit, whose shallow stack made it pass without the fix. `LedgerEncodingTest` also compares the validation with the former parser, for every changed byte. 
-`ExecutionBudgetTest` covers the second fix. It replaces the expected failure for a one-byte instruction, which pinned a charge by bytes, and has one for the open case. A lying leader and the entry replica's refusal were not observed on real processes.
+`ExecutionBudgetTest` covers the second fix. It replaces the expected failure for a one-byte instruction, which pinned a charge by bytes, and has two for the open cases. A lying leader was not observed on real processes.
 
-**Cost.** A valid instruction's fields are read twice, and each run reads two clocks twice; not measured. 120,000/s was not run, and a test only models it. Under a jar, a quiet member's burst starts with about 900 instructions, or one bundle.
+**Cost.** A valid instruction's fields are read twice, and each run reads two clocks twice; not measured. 120,000/s was not run, and a test only models it.
 An honest 15,000/s on 8 members and those 4 cores was all saved, with a p99 of 4.9 and 6.1 s, against 8.0 and 10.7 s on an earlier commit. The machine's other load varied too much to read a gain or a cost from that.

@@ -223,7 +223,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
 
   @Override
   public boolean isTimely(Proposal proposal) {
-    return lane.getCutLimit().mayCertify(proposal) && mempool.mayCertify(proposal.getRef());
+    return lane.getCutLimit().mayCertify(proposal);
   }
 
   @Override

@@ -397,14 +397,6 @@ public final class Replica {
           "the bundle's client key or this replica is not valid in epoch " + getEpoch().getNumber(),
           getEpoch().getParameters().roundTripMs());
     }
-    int member = bundle.getHeader().stream().member();
-    long penaltyMs = executionBacklog.getRemainingPenaltyMs(member, 1);
-    if (penaltyMs > 0 && !counters.isOrdered(bundle.getHeader())) {
-      return new Admission.Refused(
-          "member %d has exceeded its budget of execution time, and must wait %d ms"
-              .formatted(member, penaltyMs),
-          getEpoch().getTiming().targetDelayMs());
-    }
     replyCollector.extendInterest();
     runtime.getRelayExemption().onSubmitted(bundle.getByteCount());
     return entry.submit(bundle);

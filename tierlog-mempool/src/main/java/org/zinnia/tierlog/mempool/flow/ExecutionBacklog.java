@@ -11,36 +11,21 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.Run;
 
 /**
- * Charges execution time to members: what their ordered instructions will still take, and a penalty
- * for having delayed the others. The times are this replica's own, so they decide only when a
- * bundle is ordered, and never an outcome. A shell that reports no times limits nobody.
+ * Estimates how long each member's ordered instructions will still take. The times are this
+ * replica's own, so they decide only when a bundle is ordered, and never an outcome. A shell that
+ * reports no times limits nobody.
  */
 public final class ExecutionBacklog {
-  // A member without recent instructions counts as having sent this many, of these times.
-  private static final int PRIOR_INSTRUCTION_COUNT = 16;
-  private static final double PRIOR_JAR_MS = 1;
-  private static final double PRIOR_LEDGER_MS = 0.002;
-
   /** The time constant of a member's mean time, in budgets. */
   private static final double DECAY_BUDGETS = 0.25;
-
-  /** A member that has delayed execution by more than this many budgets gets a penalty. */
-  private static final int TOLERATED_BUDGETS = 2;
-
-  /** The penalty is this multiple of that delay. */
-  private static final int PENALTY_FACTOR = 5;
-
-  private static final long MAX_PENALTY_MS = 60_000;
 
   private final StepClock clock;
   private final Deque<OrderedRun> orderedRuns = new ArrayDeque<>();
   private final Map<Integer, Account> accounts = new HashMap<>();
   private long budgetMs;
-  private double priorMs;
   private boolean isMeasured;
-  private boolean isBehind;
 
-  private record OrderedRun(Run run, long height, long committedMs) {}
+  private record OrderedRun(Run run, long height) {}
 
   private static final class Account {
     long unexecutedCount;
@@ -49,13 +34,6 @@ public final class ExecutionBacklog {
     double recentMs;
     double recentCount;
     long decayedMs;
-
-    /** The queueing delay that the member's runs alone cause, as of {@link #committedMs}. */
-    double delayMs;
-
-    long committedMs;
-    long penaltyStartMs;
-    long penaltyMs;
   }
 
   public ExecutionBacklog(StepClock clock) {
@@ -64,8 +42,6 @@ public final class ExecutionBacklog {
 
   public void setEpoch(Epoch epoch) {
     budgetMs = epoch.getTiming().targetDelayMs();
-    priorMs =
-        epoch.getConfiguration().application().jarSha256() == null ? PRIOR_LEDGER_MS : PRIOR_JAR_MS;
   }
 
   /** Returns the execution time that one member may have batched or ordered, and not executed. */
@@ -77,24 +53,18 @@ public final class ExecutionBacklog {
     return isMeasured;
   }
 
-  /** Returns whether a quorum has certified runs before this replica has executed them. */
-  public boolean isBehind() {
-    return isBehind;
-  }
-
   /** Reports the {@code runs} of a current block, which certifies {@code executedHeight}. */
   public void onCommitted(long height, List<Run> runs, long executedHeight) {
     if (!isMeasured) {
       return;
     }
     for (Run run : runs) {
-      orderedRuns.add(new OrderedRun(run, height, clock.getNowMs()));
+      orderedRuns.add(new OrderedRun(run, height));
       getAccount(run.bundle().stream().member()).unexecutedCount += run.getInstructionCount();
     }
     // A replica's own lag is no member's fault.
     while (!orderedRuns.isEmpty() && orderedRuns.getFirst().height() <= executedHeight) {
       removeOldestRun();
-      isBehind = true;
     }
   }
 
@@ -107,11 +77,7 @@ public final class ExecutionBacklog {
       account.recentCount += time.run().getInstructionCount();
       while (!orderedRuns.isEmpty()
           && orderedRuns.getFirst().run().firstIndex() <= time.run().firstIndex()) {
-        OrderedRun ordered = removeOldestRun();
-        if (ordered.run().firstIndex() == time.run().firstIndex()) {
-          isBehind = false;
-          chargeDelay(account, ordered.committedMs(), time.durationMs());
-        }
+        removeOldestRun();
       }
     }
   }
@@ -119,34 +85,14 @@ public final class ExecutionBacklog {
   /** Returns the time of the member's unexecuted instructions, and {@code addedCount} more. */
   public double estimateBacklogMs(int member, long addedCount) {
     Account account = getAccount(member);
-    return (account.unexecutedCount + addedCount)
-        * (account.recentMs + PRIOR_INSTRUCTION_COUNT * priorMs)
-        / (account.recentCount + PRIOR_INSTRUCTION_COUNT);
+    // The added 1 makes the mean decay to 0, so only recently measured times hold a member.
+    return (account.unexecutedCount + addedCount) * account.recentMs / (account.recentCount + 1);
   }
 
-  /** Returns what is left of the member's penalty, if that were {@code scale} times as long. */
-  public long getRemainingPenaltyMs(int member, double scale) {
-    Account account = getAccount(member);
-    return Math.max(
-        0, account.penaltyStartMs + (long) (scale * account.penaltyMs) - clock.getNowMs());
-  }
-
-  /** An estimate cannot foresee a costly bundle after cheap ones, so this uses the actual time. */
-  private void chargeDelay(Account account, long committedMs, double durationMs) {
-    account.delayMs =
-        Math.max(0, account.delayMs - (committedMs - account.committedMs)) + durationMs;
-    account.committedMs = committedMs;
-    if (account.delayMs > TOLERATED_BUDGETS * budgetMs) {
-      account.penaltyStartMs = clock.getNowMs();
-      account.penaltyMs = Math.min(MAX_PENALTY_MS, (long) (PENALTY_FACTOR * account.delayMs));
-    }
-  }
-
-  private OrderedRun removeOldestRun() {
+  private void removeOldestRun() {
     OrderedRun oldest = orderedRuns.removeFirst();
     getAccount(oldest.run().bundle().stream().member()).unexecutedCount -=
         oldest.run().getInstructionCount();
-    return oldest;
   }
 
   /** A mean is kept while the member's instructions wait for execution. */

@@ -151,7 +151,8 @@ final class BundleQueue {
     while (!turns.isEmpty() && takenCost < maxCost) {
       Turn turn = turns.remove();
       // Another flow may have had the same bundle, or another of its member.
-      if (sequences.continuesStream(turn.bundle().getHeader()) && isWithinBudget(turn.bundle())) {
+      if (sequences.continuesStream(turn.bundle().getHeader())
+          && isWithinBudget(turn.flow(), turn.bundle())) {
         takenCost += Cost.computeBundleCost(turn.bundle());
         if (takenCost > Limits.MAX_BATCH_BYTES) {
           break;
@@ -174,21 +175,15 @@ final class BundleQueue {
     return taken;
   }
 
-  /** A watched bundle beyond the budget would block other members', and its own flow has a copy. */
   private @Nullable VerifiedBundle findReadyBundle(ScheduledFlow flow) {
     VerifiedBundle bundle = flow.bundles.findNextBundle();
-    while (bundle != null && !isWithinBudget(bundle)) {
-      if (flow.id.kind() != FlowKind.WATCHED) {
-        return null;
-      }
-      ((ValidatorFlow) flow.bundles).removeMember(bundle.getHeader().stream().member());
-      bundle = flow.bundles.findNextBundle();
-    }
-    return bundle;
+    return bundle != null && isWithinBudget(flow, bundle) ? bundle : null;
   }
 
-  private boolean isWithinBudget(VerifiedBundle bundle) {
-    return !budget.isExhausted(bundle.getHeader().stream().member());
+  /** Validators depose a leader for omitting their bundles, so they apply the budget to those. */
+  private boolean isWithinBudget(ScheduledFlow flow, VerifiedBundle bundle) {
+    return flow.id.kind() != FlowKind.MEMBER
+        || !budget.isExhausted(bundle.getHeader().stream().member(), 0);
   }
 
   private void scheduleTurn(ScheduledFlow flow, double validatorWeight, PriorityQueue<Turn> turns) {

@@ -14,21 +14,14 @@ import org.zinnia.tierlog.protocol.log.BundleHeader;
 
 /**
  * Bounds the execution time by which one member's bundles can delay all others. Replicas measure
- * different times, so a validator excuses a leader below the budget, and opposes one far above it.
+ * different times, so each applies the budget only to its own decisions: a leader to the members'
+ * flows, and a validator to what it demands and watches.
  */
 final class ExecutionBudget {
-  // A validator excuses a leader from this share of the budget, and for this multiple of a penalty.
-  private static final double EXCUSED_BUDGET_SHARE = 0.5;
-  private static final double EXCUSED_PENALTY_FACTOR = 1.5;
-
-  /** A validator does not vote for a bundle behind this many budgets of its member. */
-  private static final int MAX_VOTED_BUDGETS = 4;
-
   private final Timing timing;
   private final Lane ownLane;
   private final List<Lane> lanes;
   private final ExecutionBacklog backlog;
-  private final StreamCounters counters;
   private final BatchedSequences sequences;
   private final Deadline nextCount;
 
@@ -46,19 +39,8 @@ final class ExecutionBudget {
     this.ownLane = ownLane;
     this.lanes = lanes;
     this.backlog = backlog;
-    this.counters = counters;
     this.sequences = new BatchedSequences(counters);
     this.nextCount = new Deadline(clock);
-  }
-
-  /** Returns whether a leader must leave the member's bundles in its queue. */
-  boolean isExhausted(int member) {
-    return exceedsLimits(member, 1, 1);
-  }
-
-  /** Returns whether a correct leader may be leaving the member's bundles in its queue. */
-  boolean isOmissionExcused(int member) {
-    return exceedsLimits(member, EXCUSED_BUDGET_SHARE, EXCUSED_PENALTY_FACTOR);
   }
 
   /** Reports a bundle of a batch. A duplicate, or one after a gap, is not counted. */
@@ -81,39 +63,16 @@ final class ExecutionBudget {
     nextCount.expire();
   }
 
-  /** Returns whether a validator may vote now for the last batch of the unordered {@code path}. */
-  boolean mayCertify(List<HeldBatch> path) {
-    if (!backlog.isMeasured() || backlog.isBehind()) {
-      return true;
-    }
-    Map<Integer, Long> counts = new HashMap<>();
-    for (int index = 0; index < path.size(); index++) {
-      for (HeldBatch.Slot slot : path.get(index).bundles()) {
-        int member = slot.header().stream().member();
-        if (counters.isOrdered(slot.header())) {
-          continue;
-        }
-        if (index == path.size() - 1
-            && backlog.estimateBacklogMs(member, counts.getOrDefault(member, 0L))
-                > MAX_VOTED_BUDGETS * backlog.getBudgetMs()) {
-          return false;
-        }
-        counts.merge(member, (long) slot.header().instructionCount(), Long::sum);
-      }
-    }
-    return true;
-  }
-
-  private boolean exceedsLimits(int member, double budgetShare, double penaltyFactor) {
+  /** Returns whether the member's backlog and {@code addedCount} instructions fill its budget. */
+  boolean isExhausted(int member, long addedCount) {
     if (!backlog.isMeasured()) {
       return false;
     }
     if (nextCount.restartIfExpired(timing.laneIntervalMs())) {
       countBatchedInstructions();
     }
-    return backlog.getRemainingPenaltyMs(member, penaltyFactor) > 0
-        || backlog.estimateBacklogMs(member, batchedCounts.getOrDefault(member, 0L))
-            >= budgetShare * backlog.getBudgetMs();
+    return backlog.estimateBacklogMs(member, batchedCounts.getOrDefault(member, 0L) + addedCount)
+        >= backlog.getBudgetMs();
   }
 
   /** A lane that is not being ordered must not keep its bundles out of the other lanes. */

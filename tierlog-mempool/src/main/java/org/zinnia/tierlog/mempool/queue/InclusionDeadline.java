@@ -4,7 +4,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -71,16 +70,6 @@ final class InclusionDeadline {
   void addBundle(int entryReplica, VerifiedBundle bundle) {
     Escalation escalation = new Escalation(bundle, clock.getNowMs() + computeDeadlineMs(bundle));
     escalations.merge(entryReplica, escalation, (held, _) -> isOrderable(held) ? held : escalation);
-  }
-
-  /** Forgets the bundles of members that the leader need not serve now. */
-  void removeMembers(IntPredicate isExcused) {
-    escalations
-        .values()
-        .removeIf(held -> isExcused.test(held.bundle().getHeader().stream().member()));
-    if (demand != null && isExcused.test(demand.getHeader().stream().member())) {
-      clearDemand();
-    }
   }
 
   @Nullable VerifiedBundle getDemand() {

@@ -105,11 +105,11 @@ public final class Mempool {
     if (leader == outbox.getSelf()) {
       queueBundle(sender, route, bundle);
     } else if (route == Route.ESCALATED) {
-      inclusionDeadline.addBundle(sender, bundle);
+      if (isWithinBudget(bundle)) {
+        inclusionDeadline.addBundle(sender, bundle);
+      }
     } else if (route == Route.ENTRY || route == Route.CREDIT_REQUEST) {
-      boolean isWatched =
-          !budget.isOmissionExcused(bundle.getHeader().stream().member())
-              && throughputWatch.tryWatchBundle(bundle);
+      boolean isWatched = isWithinBudget(bundle) && throughputWatch.tryWatchBundle(bundle);
       Route nextRoute = isWatched ? Route.WATCHED : Route.MEMBER;
       outbox.forwardBundle(List.of(leader), lane.getCommittee().getEngine(), nextRoute, bundle);
     }
@@ -165,20 +165,19 @@ public final class Mempool {
 
   /** Returns whether the leader has missed the inclusion deadline of a bundle, or is too slow. */
   public boolean pollInclusion() {
-    inclusionDeadline.removeMembers(budget::isOmissionExcused);
-    throughputWatch.removeMembers(budget::isOmissionExcused);
     boolean isOverdue = inclusionDeadline.pollDemand(leader);
     return throughputWatch.pollSlowness(inclusionDeadline.getDemand()) || isOverdue;
-  }
-
-  /** Returns whether no member of the held {@code batch} is far beyond its execution budget. */
-  public boolean mayCertify(ProposalRef batch) {
-    return budget.mayCertify(lane.getChain().getPath(0, batch));
   }
 
   /** See {@link Pacer#isSustainingLoad}. */
   public boolean isSustainingLoad() {
     return pacer.isSustainingLoad(clock.getNowMs());
+  }
+
+  /** The leader will serve the watched bundles whatever its own estimate, so they count. */
+  private boolean isWithinBudget(VerifiedBundle bundle) {
+    int member = bundle.getHeader().stream().member();
+    return !budget.isExhausted(member, throughputWatch.getInstructionCount(member));
   }
 
   private void queueBundle(int sender, Route route, VerifiedBundle bundle) {

@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -50,6 +49,7 @@ final class ThroughputWatch {
   private final Deque<WatchedBundle> batchedBundles = new ArrayDeque<>();
 
   private final Map<Integer, Long> costsByMember = new HashMap<>();
+  private final Map<Integer, Long> instructionCountsByMember = new HashMap<>();
 
   /** The branch up to {@link #branchTip}, followed by {@link #bundles}. */
   private final BatchedSequences sequences;
@@ -92,9 +92,7 @@ final class ThroughputWatch {
    * it does.
    */
   boolean tryWatchBundle(VerifiedBundle bundle) {
-    if (!lane.findLiveTip().equals(branchTip)) {
-      removeBatchedBundles();
-    }
+    refreshBranch();
     BundleHeader header = bundle.getHeader();
     long cost = Cost.computeBundleCost(bundle);
     if (!sequences.continuesStream(header)
@@ -117,14 +115,16 @@ final class ThroughputWatch {
     return true;
   }
 
-  /** Forgets the bundles of members that the leader need not serve now. */
-  void removeMembers(IntPredicate isExcused) {
-    if (bundles.isEmpty() || costsByMember.keySet().stream().noneMatch(isExcused::test)) {
-      return;
+  /** Returns how many of the member's instructions are watched and were last seen in no batch. */
+  long getInstructionCount(int member) {
+    refreshBranch();
+    return instructionCountsByMember.getOrDefault(member, 0L);
+  }
+
+  private void refreshBranch() {
+    if (!lane.findLiveTip().equals(branchTip)) {
+      removeBatchedBundles();
     }
-    bundles.removeIf(bundle -> isExcused.test(bundle.header().stream().member()));
-    batchedBundles.removeIf(bundle -> isExcused.test(bundle.header().stream().member()));
-    removeBatchedBundles();
   }
 
   void onViewChange() {
@@ -197,6 +197,7 @@ final class ThroughputWatch {
     previous.addAll(bundles);
     bundles.clear();
     costsByMember.clear();
+    instructionCountsByMember.clear();
     for (WatchedBundle bundle : previous) {
       if (sequences.continuesStream(bundle.header())) {
         addBundle(bundle);
@@ -214,5 +215,7 @@ final class ThroughputWatch {
     bundles.add(bundle);
     sequences.addBundle(bundle.header());
     costsByMember.merge(bundle.header().stream().member(), bundle.cost(), Long::sum);
+    instructionCountsByMember.merge(
+        bundle.header().stream().member(), (long) bundle.header().instructionCount(), Long::sum);
   }
 }

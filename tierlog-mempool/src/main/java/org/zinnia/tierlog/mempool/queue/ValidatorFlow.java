@@ -48,11 +48,6 @@ final class ValidatorFlow implements Flow {
     return null;
   }
 
-  void removeMember(int member) {
-    bundles.removeIf(bundle -> bundle.getHeader().stream().member() == member);
-    cost = bundles.stream().mapToLong(Cost::computeBundleCost).sum();
-  }
-
   @Override
   public void removeBundle(VerifiedBundle bundle) {
     bundles.remove(bundle);

@@ -68,11 +68,10 @@ class ExecutionBudgetTest {
     assertThat(takeMembers()).containsExactlyInAnyOrder(FLOODER, FLOODER, OTHER_MEMBER);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"ENTRY", "DEMANDED", "WATCHED"})
-  void noRouteBypassesTheBudgetAndNoBundleIsLost(Route route) {
+  @Test
+  void heldBundleIsTakenOnceTheBacklogIsExecuted() {
     Run pending = exhaustBudget();
-    mempool.offerBundle(0, route, createBundles(FLOODER, 1).getFirst());
+    mempool.offerBundle(0, Route.ENTRY, createBundles(FLOODER, 1).getFirst());
     assertThat(takeMembers()).isEmpty();
 
     backlog.onExecuted(List.of(new RunTime(pending, (double) budgetMs)));
@@ -80,13 +79,26 @@ class ExecutionBudgetTest {
     assertThat(takeMembers()).containsExactly(FLOODER);
   }
 
-  @Test
-  void watchedBundleBeyondTheBudgetBlocksNoOtherMember() {
+  /** Bug 1321. The validator may have measured shorter times than the leader. */
+  @ParameterizedTest
+  @EnumSource(names = {"DEMANDED", "WATCHED"})
+  void leaderServesValidatorsWhateverItHasMeasured(Route route) {
     exhaustBudget();
-    mempool.offerBundle(0, Route.WATCHED, createBundles(FLOODER, 1).getFirst());
-    mempool.offerBundle(0, Route.WATCHED, createBundles(OTHER_MEMBER, 1).getFirst());
+    mempool.offerBundle(0, route, createBundles(FLOODER, 1).getFirst());
 
-    assertThat(takeMembers()).containsExactly(OTHER_MEMBER);
+    assertThat(takeMembers()).containsExactly(FLOODER);
+  }
+
+  @Test
+  void validatorWatchesOneBudgetOfAMember() {
+    mempool.setView(lane.getView(), 1);
+    executeRun(FLOODER, BUNDLE_SIZE, 0.7 * budgetMs);
+    List<VerifiedBundle> flood = createBundles(FLOODER, 4);
+    flood.forEach(bundle -> mempool.offerBundle(1, Route.ENTRY, bundle));
+
+    fixture.addBatch(lane.getIndex(), flood.get(0), flood.get(1));
+
+    assertThat(pollInclusion(5 * budgetMs)).isFalse();
   }
 
   @Test
@@ -119,14 +131,16 @@ class ExecutionBudgetTest {
   }
 
   @Test
-  void validatorDoesNotVoteForALeaderThatIgnoresTheBudget() {
+  @ExpectedToFail(
+      value = "Bug 1046: nothing opposes a lying leader that ignores the budget",
+      withExceptions = AssertionError.class)
+  void validatorOpposesALeaderThatIgnoresTheBudget() {
+    mempool.setView(lane.getView(), 1);
     executeRun(FLOODER, BUNDLE_SIZE, (double) budgetMs);
-    VerifiedBundle[] flood = createBundles(FLOODER, 8).toArray(VerifiedBundle[]::new);
 
-    assertThat(mempool.mayCertify(fixture.addBatch(lane.getIndex(), flood[0], flood[1]).batch()))
-        .isTrue();
-    assertThat(mempool.mayCertify(fixture.addBatch(lane.getIndex(), flood).batch())).isFalse();
-    assertThat(mempool.mayCertify(fixture.addBatch(lane.getIndex()).batch())).isTrue();
+    fixture.addBatch(lane.getIndex(), createBundles(FLOODER, 8).toArray(VerifiedBundle[]::new));
+
+    assertThat(pollInclusion(5 * budgetMs)).isTrue();
   }
 
   @Test
@@ -137,18 +151,24 @@ class ExecutionBudgetTest {
     backlog.onCommitted(height + 1, List.of(), height);
 
     assertThat(takeMembers()).containsExactly(FLOODER);
-    assertThat(backlog.isBehind()).isTrue();
   }
 
+  /** Bug 1320. */
   @Test
-  void unforeseenCostIsRepaidByAPenalty() {
+  void memberDoesNotWaitOnceItsCostlyRunIsExecuted() {
     executeRun(FLOODER, BUNDLE_SIZE, 3.0 * budgetMs);
     mempool.offerBundle(1, Route.ENTRY, createBundles(FLOODER, 1).getFirst());
 
-    advanceTime(14 * budgetMs);
-    assertThat(takeMembers()).isEmpty();
-    advanceTime(budgetMs);
     assertThat(takeMembers()).containsExactly(FLOODER);
+  }
+
+  @Test
+  void burstOfAMemberWithoutRecentTimesIsTakenWhole() {
+    executeRun(FLOODER, BUNDLE_SIZE, 3.0 * budgetMs);
+    advanceTime(5 * budgetMs);
+    createBundles(FLOODER, 4).forEach(bundle -> mempool.offerBundle(1, Route.ENTRY, bundle));
+
+    assertThat(takeMembers()).hasSize(4);
   }
 
   /** 120,000 a second at the 8 µs that the thread has for each, with a third from one member. */
@@ -163,7 +183,6 @@ class ExecutionBudgetTest {
       advanceTime(100);
 
       assertThat(backlog.estimateBacklogMs(FLOODER, 3 * 4000)).isLessThan(budgetMs / 2.0);
-      assertThat(backlog.getRemainingPenaltyMs(FLOODER, 1)).isZero();
     }
   }
 
