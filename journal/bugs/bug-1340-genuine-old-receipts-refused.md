@@ -19,3 +19,5 @@ A small difference in height or time proves nothing: a plan can follow any block
 `TermlessPlanTest` and the Node test with a real plan's receipts expected an exception for a mixed file. They now expect no outcome, and the cause.
 
 **Cost.** None in availability. Speed was not measured.
+
+**On real processes.** The tester's script, unchanged, held in one run: 8 of 8 receipts of a busy cluster of 0.2.0 were valid. After upgrades to version 5, all 8 were renewed, on an idle and on a busy log.
