@@ -9,13 +9,15 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Delays the exit of a voter whose last blocks a recovery plan has discarded. It may have the only
- * copy of the history below them, so it serves that until more than f voters report that they need
- * nothing more from it. Silence proves nothing, so no timeout ends the wait.
+ * Delays the exit of a voter or standby whose last blocks a recovery plan has discarded. It may
+ * have the only copy of the history below them, so it serves that until more than f voters, or a
+ * standby's own voter, report that they need nothing more from it. Silence proves nothing, so no
+ * timeout ends the wait.
  */
 final class DeferredExit {
   private static final System.Logger LOGGER = System.getLogger(DeferredExit.class.getName());
@@ -56,7 +58,12 @@ final class DeferredExit {
       return;
     }
     Epoch epoch = epochs.getLatestEpoch();
-    List<Integer> voters = epoch.getValidators().getMembers();
+    int self = outbox.getLatestSelf();
+    // No other voter backfills from a standby, so its notice would prove nothing.
+    List<Integer> voters =
+        NodeIds.isStandby(self)
+            ? List.of(NodeIds.getOwner(self))
+            : epoch.getValidators().getMembers();
     if (voters.stream().filter(releasingPeers::contains).count()
         > Quorums.getFaultTolerance(voters.size())) {
       throw cause;
@@ -64,7 +71,7 @@ final class DeferredExit {
     if (nextQuery.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
       outbox.multicast(
           voters.stream()
-              .filter(voter -> voter != outbox.getLatestSelf() && !releasingPeers.contains(voter))
+              .filter(voter -> voter != self && !releasingPeers.contains(voter))
               .toList(),
           new PeerMessage.ReleaseQuery(epoch.getTerm().number()));
     }

@@ -108,6 +108,7 @@ public final class InboundFilter {
           PeerMessage.ClockQuery _,
           PeerMessage.TermQuery _,
           PeerMessage.StartQuery _,
+          PeerMessage.ReleaseQuery _,
           PeerMessage.Sync(SyncMessage.Request _) ->
           true;
       case PeerMessage.Scoped scoped ->

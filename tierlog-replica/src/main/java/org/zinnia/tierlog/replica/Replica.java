@@ -452,9 +452,7 @@ public final class Replica {
         });
   }
 
-  /**
-   * Runs a search for discarded blocks. Voters backfill only from voters, so no other must wait.
-   */
+  /** Runs a search for discarded blocks. Only a source of a voter's backfill delays its exit. */
   private void runLogCheck(Runnable check) {
     if (deferredExit.isPending()) {
       return;
@@ -462,7 +460,7 @@ public final class Replica {
     try {
       check.run();
     } catch (DiscardedLogException e) {
-      if (!identity.isVoter()) {
+      if (!identity.isVoter() && !NodeIds.isStandby(identity.getLatestId())) {
         throw e;
       }
       deferredExit.deferFailure(e);

@@ -11,8 +11,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.replica.DiscardedLogException;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -23,6 +26,9 @@ class DamagedSourceTest {
   /** The backfill outlasts the plan's wait. */
   private static final int BACKFILL_BYTES_PER_SECOND = 44 << 10;
 
+  private static final int STANDBY = 1000;
+
+  private boolean isSourceDemoted;
   private Cluster cluster;
   private Machine survivor;
   private List<Machine> emptied;
@@ -94,6 +100,45 @@ class DamagedSourceTest {
         });
   }
 
+  /** Bug 1330: the plan's boundary makes the source a standby. */
+  @ParameterizedTest(name = "isSourceRestarted={0}")
+  @ValueSource(booleans = {false, true})
+  void aPlanKeepsThemIfItCarriesTheDemotionOfTheSource(boolean isSourceRestarted) {
+    isSourceDemoted = true;
+    checkPlan(
+        BACKFILL_BYTES_PER_SECOND,
+        () -> {
+          cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
+          assertThat(cluster.getVotingSite(0)).isNotEqualTo(survivor);
+          assertThatThrownBy(
+                  () -> {
+                    if (isSourceRestarted) {
+                      RepairCluster.restartProcess(survivor);
+                    }
+                    cluster.getScheduler().runFor(600_000);
+                  })
+              .isInstanceOf(DiscardedLogException.class);
+          survivor.killProcess();
+          cluster.getScheduler().runFor(120_000);
+        });
+  }
+
+  /** Switches member 0 to its standby, and returns the survivor to its state before that. */
+  private void demoteSurvivorAfterBackup() {
+    survivor.killProcess();
+    survivor.backUpDisk();
+    survivor.startProcess();
+    Machine standby = cluster.getSite(STANDBY);
+    for (int count = 0; count < 150 && !standby.getStatus().isVoting(); count++) {
+      standby.requestPromotion();
+      cluster.getScheduler().runFor(200);
+    }
+    assertThat(standby.getStatus().isVoting()).as("the standby votes").isTrue();
+    cluster.getScheduler().runFor(3000);
+    survivor.restoreDataDirectory();
+    emptied = cluster.getMachines().stream().filter(machine -> !machine.equals(survivor)).toList();
+  }
+
   private void runUntilSourceExits(boolean isSourceRestarted) {
     cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 10_000);
     assertThat(emptied)
@@ -111,9 +156,14 @@ class DamagedSourceTest {
   }
 
   private void checkPlan(int backfillBytesPerSecond, Runnable afterSubmission) {
-    cluster =
-        Fixtures.startCluster(
-            SnapshotCluster.createSpec(4, 1, backfillBytesPerSecond), _ -> List.of(), 0);
+    ClusterSpec spec = SnapshotCluster.createSpec(4, 1, backfillBytesPerSecond);
+    if (isSourceDemoted) {
+      spec = spec.withObservers(List.of(STANDBY)).withProtocolVersion(ProtocolVersion.LATEST);
+    }
+    cluster = Fixtures.startCluster(spec, _ -> List.of(), 0);
+    if (isSourceDemoted) {
+      new SimulatedObservers(cluster).admitObservers();
+    }
     survivor = cluster.getSite(0);
     emptied = Fixtures.getMachines(cluster, 1, 2, 3);
     cluster.getScheduler().runUntil(() -> survivor.getLog().getCommittedHeight() > 400, 120_000);
@@ -121,6 +171,9 @@ class DamagedSourceTest {
     List<CommittedBlock> intact =
         List.of(findBlockWithBatch(10), findBlockWithBatch(80), findBlockWithBatch(350));
     long tipPosition = findBlockWithBatch(394).batches().getFirst().position();
+    if (isSourceDemoted) {
+      demoteSurvivorAfterBackup();
+    }
     List<MemoryDisk> disks = new ArrayList<>();
     emptied.forEach(Machine::wipeDisk);
     survivor.damageDisk(disks::add);
@@ -136,7 +189,9 @@ class DamagedSourceTest {
     assertThat(store.getSalvage().getTipLag()).isPositive();
 
     SimulatedOperators operators = new SimulatedOperators(cluster);
-    operators.submitPlan(operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER));
+    RecoveryCertificate plan = operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER);
+    operators.submitPlan(
+        isSourceDemoted ? operators.carryChanges(plan.statement(), cluster.getEpochs()) : plan);
     afterSubmission.run();
 
     for (CommittedBlock block : intact) {
