@@ -69,11 +69,6 @@ public record RecoveryPlan(
       return new LostReplica(decoder.readInt(), Nonce.decode(decoder));
     }
 
-    /** Returns whether {@code report} is of another process that needs a plan too. */
-    boolean isReplacedBy(@Nullable RecoveryReport report) {
-      return report != null && !report.isDiskTrusted() && !report.nonce().equals(nonce);
-    }
-
     @Override
     public void encode(Encoder encoder) {
       encoder.writeInt(member).write(nonce);
@@ -149,7 +144,7 @@ public record RecoveryPlan(
                 && getHeight() > epoch.getStartCheckpoint().height()
             ? baseBlock.getBlock().checkpoint().listChanges()
             : List.of();
-    if (carried == null && configuration.version() < ProtocolVersion.NAMED_PROCESSES) {
+    if (!hasNamingBoundary(epoch)) {
       return List.of();
     }
     List<ConfigurationChange> changes =
@@ -171,6 +166,11 @@ public record RecoveryPlan(
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** Returns whether the boundary that starts its term in {@code epoch} names its processes. */
+  boolean hasNamingBoundary(Epoch epoch) {
+    return carried != null || epoch.getConfiguration().version() >= ProtocolVersion.NAMED_PROCESSES;
   }
 
   /** Returns all processes that it names by a nonce. {@code configuration} is that of its epoch. */

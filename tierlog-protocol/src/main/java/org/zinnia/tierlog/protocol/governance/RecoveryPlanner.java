@@ -203,7 +203,7 @@ public final class RecoveryPlanner {
     checkNoAbsentMember(reportsByMember.keySet(), plan.consent());
     List<Integer> restartedMembers =
         plan.lostReplicas().stream()
-            .filter(replica -> replica.isReplacedBy(reportsByMember.get(replica.member())))
+            .filter(replica -> isUncovered(plan, replica))
             .map(LostReplica::member)
             .toList();
     // Once the term has begun, a returned member can vote only with this plan.
@@ -221,6 +221,20 @@ public final class RecoveryPlanner {
                 >= validators.getQuorum(),
         "the recovery plan covers no quorum, because members %s have another nonce: propose a new plan",
         restartedMembers);
+  }
+
+  /**
+   * Returns whether {@code lost} has been replaced by a process that cannot vote in the plan's
+   * term. If the term's boundary names processes, that includes one with a trusted disk, unless it
+   * has reached the term: it cannot tell whether the named process still signs.
+   */
+  private boolean isUncovered(RecoveryPlan plan, LostReplica lost) {
+    RecoveryReport report = reportsByMember.get(lost.member());
+    if (report == null || report.nonce().equals(lost.nonce())) {
+      return false;
+    }
+    return !report.isDiskTrusted()
+        || (plan.hasNamingBoundary(epoch) && report.highest().getView().getTerm() < plan.term());
   }
 
   /** A replica without a vote has only committed blocks, and counts only for what it proves. */

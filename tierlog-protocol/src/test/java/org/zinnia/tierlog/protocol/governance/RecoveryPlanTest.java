@@ -109,6 +109,27 @@ class RecoveryPlanTest {
         .hasMessageContaining("member 1 has a trusted disk");
   }
 
+  /** Bug 1331: member 2 has started without its data volume, and restarts with it. */
+  @Test
+  void aPlanIsRefusedIfItsQuorumNeedsATrustedDiskThatItWouldSupersede() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, lost, 2, lost));
+    RecoveryReport returned = new RecoveryReport(new Nonce(5, 6), true, intact.highest(), true);
+    QuorumCertificate first =
+        cluster.certify(
+            new VoteStatement(
+                validators.getEngine(),
+                View.createFirst(plan.term()),
+                new ProposalRef(7, Hash.ZERO),
+                null));
+    RecoveryReport resumed = new RecoveryReport(returned.nonce(), true, first, true);
+
+    assertThatThrownBy(() -> checkPlan(plan, Map.of(0, intact, 1, lost, 2, returned)))
+        .hasMessageContaining("members [2] have another nonce");
+    checkPlan(plan, Map.of(0, intact, 1, lost, 2, returned, 3, intact));
+    checkPlan(plan, Map.of(0, intact, 1, lost, 2, resumed));
+  }
+
   @Test
   void namedProcessesSurviveTheEncodingsOfAPlanAndABoundary() {
     List<NamedProcess> processes = List.of(new NamedProcess(1001, new Nonce(5, 6)));
