@@ -3,6 +3,7 @@ package org.zinnia.tierlog.cli;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,8 +24,10 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.RecoverResponse;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -115,18 +118,40 @@ final class RecoveryClient {
   }
 
   /**
-   * Returns the report of a site at the address and with the certificate that the latest epoch of
-   * {@code discarded} lists, or null without an answer.
+   * Returns the report of a site that later epochs of {@code discarded} list, or null without an
+   * answer. The site may be in any of them, and accepts only a token for its node id in that one,
+   * so each of its distinct entries is tried, the latest first.
    */
   @Nullable RecoveryReport fetchUnlistedReport(int site, EpochChain discarded) {
-    Epoch latest = discarded.getLatestEpoch();
-    int node = latest.getConfiguration().getNodeId(site);
-    if (!latest.getConfiguration().hasNode(node)
-        || ignoredNodes.contains(epoch.getConfiguration().getNodeId(site))) {
+    if (ignoredNodes.contains(epoch.getConfiguration().getNodeId(site))) {
       return null;
     }
+    record SiteEntry(int node, Address clientAddress, Bytes tlsCertificate) {}
+    Set<SiteEntry> triedEntries = new HashSet<>();
+    for (long number = discarded.getLatestEpoch().getNumber();
+        number > epoch.getNumber();
+        number--) {
+      Configuration configuration = discarded.getEpoch(number).getConfiguration();
+      Member listed = configuration.findSite(site);
+      int node = configuration.getNodeId(site);
+      if (listed != null
+          && triedEntries.add(
+              new SiteEntry(node, listed.clientAddress(), listed.tlsCertificate()))) {
+        RecoveryReport report = fetchReport(node, discarded.getBoundaries(number));
+        if (report != null) {
+          return report;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Asks {@code node} of the epoch after {@code knownBoundaries}, and returns null on a failure.
+   */
+  private @Nullable RecoveryReport fetchReport(int node, List<OrderCertificate> knownBoundaries) {
     try (ClientContext context = options.createContext()) {
-      context.getEpochs().addVerifiedBoundaries(discarded.getBoundaries(latest.getNumber()));
+      context.getEpochs().addVerifiedBoundaries(knownBoundaries);
       return options
           .newClient(context)
           .createStatusClient()
