@@ -26,4 +26,4 @@ A process nonce now has its start's tag. Without that, a named process that lost
 **Tests.** `ReplacedProcessTest.aProcessThatAPlanHasReplacedSignsNothingInItsTerm` was the expected failure, and now founds its cluster at version 5. `anEarlierHostThatRestartsSignsNothingBesideTheProcessThatAPlanNames` is new.
 It was not run on real processes, where it needs leaders that omit a nonce.
 
-**Cost.** 20 bytes for each named process in that boundary, and so in later receipts. A replica that restarts between the term's start and its boundary needs the plan again. Version 4 is unchanged, and keeps the bug.
+**Cost.** 20 bytes for each named process in that boundary, and so in later receipts. A replica that restarts between the term's start and its boundary needs the plan again. Version 4 is unchanged, and keeps the bug, which the expected failure `aProcessThatAPlanHasReplacedSignsNothingInItsTermInVersion4` shows.

@@ -11,7 +11,7 @@ No loss was seen.
 
 **Wrong guess.** That was not enough for the test: the next epoch waited the plan's 35 s again. It now skips that wait if its boundary has committed in a view of the plan's term, for which a quorum has waited already.
 
-**Tests.** `ObserverTest.onePlanResumesFromABoundaryThatPromotesALostDisk` was the expected failure, and now founds its cluster at version 5. `aSecondPlanResumesFromABoundaryThatPromotesALostDisk` still covers version 4.
+**Tests.** `ObserverTest.onePlanResumesFromABoundaryThatPromotesALostDisk` was the expected failure, and now founds its cluster at version 5. `aSecondPlanResumesFromABoundaryThatPromotesALostDisk` still covers version 4, where `onePlanResumesFromABoundaryThatPromotesALostDiskInVersion4` is an expected failure.
 Seed 910936 commits the same block 31 as before, and then resumes. It was not run on real processes.
 
 **Cost.** Not measured.

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -341,6 +342,15 @@ class ObserverTest {
   @Test
   void onePlanResumesFromABoundaryThatPromotesALostDisk() {
     spec = spec.withProtocolVersion(ProtocolVersion.LATEST);
+    assertThat(resumeFromUncommittedSwitch(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1178: in version 4, a plan does not name a standby that its own block promotes",
+      withExceptions = AssertionError.class)
+  void onePlanResumesFromABoundaryThatPromotesALostDiskInVersion4() {
+    spec = spec.withProtocolVersion(4);
     assertThat(resumeFromUncommittedSwitch(1)).isTrue();
   }
 

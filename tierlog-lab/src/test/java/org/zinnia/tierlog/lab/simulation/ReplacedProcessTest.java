@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.InboundMessage;
@@ -347,6 +348,22 @@ class ReplacedProcessTest {
   @Test
   void aProcessThatAPlanHasReplacedSignsNothingInItsTerm() {
     protocolVersion = ProtocolVersion.LATEST;
+    checkReplacedProcessSignsNothing();
+    assertThat(getMachine(3).getFenceCount()).isOne();
+    assertThat(getMachine(7).getStatus().isActive()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Bug 1176: in version 4, a replaced process votes until the other's nonce is proposed",
+      withExceptions = AssertionError.class)
+  void aProcessThatAPlanHasReplacedSignsNothingInItsTermInVersion4() {
+    protocolVersion = 4;
+    checkReplacedProcessSignsNothing();
+  }
+
+  private void checkReplacedProcessSignsNothing() {
     startCluster(7, 3);
     Machine earlier = getMachine(3);
     Machine replacement = getMachine(7);
@@ -364,8 +381,6 @@ class ReplacedProcessTest {
 
     Checks.checkState(!replacementVotes.isEmpty(), "the replacement has not voted");
     assertThat(earlierVotes).noneMatch(replacementVotes::contains);
-    assertThat(earlier.getFenceCount()).isOne();
-    assertThat(replacement.getStatus().isActive()).isTrue();
   }
 
   /** Bug 1176: its disk matches its mark, and the log is stalled when it has reached the term. */
