@@ -16,7 +16,7 @@ record EncodedPayment(
   static final String PREFIX_KEY = " prefix";
 
   SignedKeys.Key toSignedKey() {
-    return new SignedKeys.Key(key, digest, isMessage);
+    return new SignedKeys.Key(key, key.equals(CUTOFF_KEY) ? instruction : digest, isMessage);
   }
 
   static EncodedPayment encodeKeyPrefix(String prefix, long timestampMs) {

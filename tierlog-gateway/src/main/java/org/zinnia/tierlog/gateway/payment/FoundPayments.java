@@ -6,7 +6,8 @@ import java.util.Optional;
 /**
  * The result of a look-up of several keys.
  *
- * @param cutoffMs that of the {@link DatedKeys} at the time of the look-up
+ * @param cutoffMs that of the {@link DatedKeys} at the time of the look-up. If one of the keys is
+ *     below it, the log has it
  */
 public record FoundPayments(
     Map<String, SavedPayment> payments, long cutoffMs, Optional<KeyGap> gap) {

@@ -98,6 +98,9 @@ public final class PaymentWriter {
   private long pendingBytes;
   private long unsentBytes;
 
+  /** The highest cutoff that this writer has ordered. */
+  private long orderedCutoffMs;
+
   /** Null until the log has ordered it. No payment is signed before. */
   private @Nullable WriterStart start;
 
@@ -255,6 +258,24 @@ public final class PaymentWriter {
   /** Returns the time below which {@link #findPayment} may miss {@link DatedKeys}. */
   public long getCutoffMs() {
     return table.getCutoffMs();
+  }
+
+  /**
+   * Returns {@link #getCutoffMs}. If one of {@code keys} is below it, the result waits until this
+   * writer has ordered that cutoff, which then binds every successor. The table's may be from a
+   * record that a recovery plan has dropped.
+   */
+  public CompletableFuture<Long> confirmCutoff(List<String> keys) {
+    long cutoffMs = table.getCutoffMs();
+    if (cutoffMs <= orderedCutoffMs
+        || keys.stream().noneMatch(key -> DatedKeys.isDatedBefore(key, cutoffMs))) {
+      return CompletableFuture.completedFuture(cutoffMs);
+    }
+    // A pending cutoff is not below the table's.
+    if (!pendingPayments.containsKey(EncodedPayment.CUTOFF_KEY)) {
+      var _ = enqueuePayment(EncodedPayment.encodeCutoff(cutoffMs));
+    }
+    return waiters.addWaiter(EncodedPayment.CUTOFF_KEY, _ -> cutoffMs);
   }
 
   /** Returns the records whose keys {@link #findPayment} misses. */
@@ -548,6 +569,7 @@ public final class PaymentWriter {
     if (rows.removeIf(row -> row.key().equals(EncodedPayment.CUTOFF_KEY))) {
       entries.forEach(
           entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
+      orderedCutoffMs = table.getCutoffMs();
     }
     if (rows.removeIf(row -> row.key().equals(EncodedPayment.PREFIX_KEY))) {
       KeyGap.recordPrefixes(table, entries);

@@ -43,7 +43,7 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
         for (var range : table.getGap().map(gap -> gap.listRangesOf(bundle)).orElse(List.of())) {
           long endSequence = Math.min(range.endSequence(), findOwnedEnd(bundle, ownedEnds));
           if (range.firstSequence() < endSequence) {
-            table.addRows(createRows(bundle, range.firstSequence(), endSequence), Map.of());
+            table.addRows(restoreRecords(bundle, range.firstSequence(), endSequence), Map.of());
             table.setGap(
                 table
                     .getGap()
@@ -66,7 +66,7 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
       long endSequence = Math.min(bundle.getEndSequence(), horizon.getFirstSequence());
       if (bundle.firstSequence() <= sequence && sequence < endSequence) {
         endSequence = Math.clamp(findOwnedEnd(bundle, ownedEnds), sequence, endSequence);
-        rows.addAll(createRows(bundle, sequence, endSequence));
+        rows.addAll(restoreRecords(bundle, sequence, endSequence));
         sequence = endSequence;
       }
     }
@@ -92,11 +92,15 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
         .getEndSequence(bundle.stream());
   }
 
-  private List<KeyTable.Row> createRows(SignedKeys bundle, long firstSequence, long endSequence) {
+  /** Applies the cutoffs among records that the log has, and returns the rows of the others. */
+  private List<KeyTable.Row> restoreRecords(
+      SignedKeys bundle, long firstSequence, long endSequence) {
     List<KeyTable.Row> rows = new ArrayList<>();
     for (long sequence = firstSequence; sequence < endSequence; sequence++) {
       SignedKeys.Key key = bundle.keys().get((int) (sequence - bundle.firstSequence()));
-      if (!key.digest().isEmpty()) {
+      if (key.key().equals(EncodedPayment.CUTOFF_KEY)) {
+        GatewayRecord.parseCutoffMs(key.digest()).ifPresent(table::raiseCutoff);
+      } else if (!key.digest().isEmpty()) {
         InstructionId id = new InstructionId(member, bundle.stream(), sequence);
         SavedPayment saved = new SavedPayment(id, SavedPayment.UNKNOWN_INDEX, key.digest());
         rows.add(new KeyTable.Row(key.key(), saved, key.isMessage()));

@@ -14,7 +14,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  */
 public record SignedKeys(WriterStart start, int stream, long firstSequence, List<Key> keys)
     implements Encodable {
-  /** {@code digest} is empty for a record that is no caller's. */
+  /** {@code digest} is the whole record for a cutoff, and empty for another that is no caller's. */
   public record Key(String key, Bytes digest, boolean isMessage) {}
 
   private static final int MAX_KEY_COUNT = 1 << 20;

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.writer;
 import com.google.common.collect.Maps;
 import java.lang.System.Logger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -176,14 +177,16 @@ final class LocalWriter implements PaymentStore {
     for (String key : keys) {
       var _ = payments.computeIfAbsent(key, _ -> writer.findPayment(key).orElse(null));
     }
-    long cutoffMs = writer.getCutoffMs();
+    CompletableFuture<Long> cutoffMs = writer.confirmCutoff(keys);
     Optional<KeyGap> gap = writer.getGap();
-    return combineFutures(payments.values(), call)
+    List<CompletableFuture<?>> results = new ArrayList<>(payments.values());
+    results.add(cutoffMs);
+    return combineFutures(results, call)
         .thenApply(
             _ ->
                 new FoundPayments(
                     Map.copyOf(Maps.transformValues(payments, CompletableFuture::join)),
-                    cutoffMs,
+                    cutoffMs.join(),
                     gap));
   }
 

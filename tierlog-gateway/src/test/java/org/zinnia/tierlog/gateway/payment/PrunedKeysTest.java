@@ -78,6 +78,65 @@ class PrunedKeysTest {
     assertThatThrownBy(openProcess("a")::takeOver).isInstanceOf(IncompleteTableException.class);
   }
 
+  /** Bug 1346. The table lacks the update, as after a power cut. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signedKeysRestoreACutoffOnlyIfItIsOrdered(boolean isOrdered) throws IOException {
+    log.timeMs = Duration.ofDays(1).toMillis();
+    String unusedKey = Payments.createDatedKey(log.timeMs, 2);
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    assertThat(killed.savePayment(Payments.createDatedKey(log.timeMs, 1))).isEqualTo(SAVED);
+    log.timeMs *= 2;
+    killed.writer.runMaintenance();
+    killed.writer.sendPayments();
+    if (isOrdered) {
+      killed.resendBundles();
+    }
+    killed.close();
+    pruneLog();
+
+    PrunedModelProcess restarted = openProcess("a").takeOver();
+
+    assertThat(log.hasCutoffAbove(unusedKey)).isEqualTo(isOrdered);
+    assertThat(restarted.keys.getGap()).isEmpty();
+    assertThat(restarted.savePayment(unusedKey)).isEqualTo(isOrdered ? OUTCOME_UNKNOWN : SAVED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CURRENT",
+        "MANIFEST*",
+        "*.sst",
+        "OPTIONS*",
+        "*.log",
+        "{CURRENT,MANIFEST*}",
+        "{CURRENT,*.sst}",
+        "{CURRENT,*.log}",
+        "{*.sst,*.log}",
+        "*"
+      })
+  void aPartlyDeletedPreviousTableDoesNotBlockATableWithAGap(String deletedGlob)
+      throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("lost")).isEqualTo(SAVED);
+    first.rocksTable.clearTable(/* keepsSignedKeys= */ false);
+    first.rocksTable.readPreviousTable((_, _) -> false);
+    first.close();
+    pruneLog();
+    Path previous = directory.resolve("data-a/previous");
+    try (var files = Files.newDirectoryStream(previous, deletedGlob)) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
+
+    PrunedModelProcess restarted = takeOverWithGap("a");
+
+    assertThat(restarted.savePayment("lost")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(previous).doesNotExist();
+  }
+
   /** Bug 1262. */
   @Test
   void aSignedKeyOfALostBlockGetsItsIndexOnceTheBlockIsRestored() throws IOException {
@@ -165,6 +224,36 @@ class PrunedKeysTest {
     assertThat(resumed.savePayment("kept")).isEqualTo(REPLAYED);
     assertThat(resumed.savePayment("dropped")).isEqualTo(SAVED);
     assertThat(log.listPaidKeys()).containsExactly("kept", "dropped");
+  }
+
+  /** Bug 1345. */
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "checkpoints"})
+  void aCutoffThatAPlanHasDroppedBindsASuccessorOnceItIsReported(String survivor)
+      throws IOException {
+    log.timeMs = Duration.ofDays(1).toMillis();
+    String unusedKey = Payments.createDatedKey(log.timeMs, 2);
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment(Payments.createDatedKey(log.timeMs, 1))).isEqualTo(SAVED);
+    openProcess("standby").keys.updateTable();
+    processes.getLast().close();
+    pruneLog();
+    int backupSize = log.entries.size();
+    log.timeMs *= 2;
+    first.writer.runMaintenance();
+    first.drainSubmissions();
+    first.writeCheckpoint();
+    first.close();
+    log.truncateLog(backupSize);
+    PrunedModelProcess resumed =
+        (survivor.equals("table") ? openProcess("a", "b") : openProcess("b", "a")).takeOver();
+
+    CompletableFuture<Long> cutoffMs = resumed.writer.confirmCutoff(List.of(unusedKey));
+    assertThat(cutoffMs).isNotDone();
+    resumed.drainSubmissions();
+
+    assertThat(DatedKeys.isDatedBefore(unusedKey, cutoffMs.resultNow())).isTrue();
+    assertThat(openProcess("standby").takeOver().savePayment(unusedKey)).isEqualTo(OUTCOME_UNKNOWN);
   }
 
   /** Bug 1266. */

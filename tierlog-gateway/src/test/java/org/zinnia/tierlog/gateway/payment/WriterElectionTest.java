@@ -273,6 +273,24 @@ class WriterElectionTest {
     assertThat(store.findPayments(List.of(datedKey)).get().isOutcomeUnknown(datedKey)).isTrue();
   }
 
+  /** Bug 1345. A table from before a recovery plan may have a cutoff that the log has not. */
+  @Test
+  void ordersTheCutoffOfItsTableOnceBeforeALookUpReportsIt() throws Exception {
+    String datedKey = Payments.createDatedKey(log.timeMs, 1);
+    ModelGateway gateway = new ModelGateway();
+    PaymentStore store = gateway.election.getWriter().get().store();
+    gateway.table.raiseCutoff(log.timeMs + 1);
+
+    for (int count = 0; count < 2; count++) {
+      long cutoffMs = store.findPayments(List.of(datedKey)).get().cutoffMs();
+
+      assertThat(DatedKeys.isDatedBefore(datedKey, cutoffMs)).isTrue();
+      synchronized (log) {
+        assertThat(log.listCutoffs()).containsExactly(cutoffMs);
+      }
+    }
+  }
+
   /** Bug 44: gRPC throws on a host name with an underscore. */
   @Test
   void reachesAWriterWhoseHostNameHasAnUnderscore() throws Exception {
