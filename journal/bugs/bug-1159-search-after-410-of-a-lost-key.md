@@ -18,6 +18,12 @@ The advice is corrected. **Found by** an independent model tester, on real proce
 
 None was built. The same race follows a 404, and has the same remedy, so a caller who pays under a new key before the expiry can pay twice.
 
+**Refuted in part** by an independent model tester, who had not written this argument:
+
+- "A cutoff is ordered" was false after a recovery plan, and a trade was paid twice. That is [bug 1345](bug-1345-dropped-cutoff-pays-twice.md), now fixed.
+- The objections to a barring record apply only if look-ups write it. An explicit call that cancels one key has none of them, and would give a caller without an expiry a safe way to pay under a new key.
+  So a fix is possible for callers who would make that call. It is a new feature, and is not built. Until then such a caller must not use a new key.
+
 **Test.** `DatedKeysApiTest.refusesSingleRequestsOverHttp` checks the text for a cutoff, and `WriterRouterTest.doesNotCallAKeyUnusableThatMayOnlyBeLost` that for a gap.
 The tester's script follows the earlier advice. A copy that gives the request an expiry, and waits for it, pays the trade once.
 
