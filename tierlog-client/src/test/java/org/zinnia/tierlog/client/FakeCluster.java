@@ -131,7 +131,7 @@ public final class FakeCluster implements AutoCloseable {
         new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion);
   }
 
-  static FakeCluster createWithRetention(long retentionS)
+  public static FakeCluster createWithRetention(long retentionS)
       throws IOException, GeneralSecurityException {
     return new FakeCluster(
         new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, "")

@@ -198,13 +198,28 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
       return CompletableFuture.completedFuture(Optional.empty());
     }
     // A look-up of a lost record takes the whole timeout, and the stream's first shows as much.
+    InstructionId firstId = new InstructionId(id.member(), id.stream(), 0);
+    return lookUpHorizon(firstId)
+        // A failure shows a lost block only if it recurs after a commit. An outage shows nothing.
+        .exceptionallyCompose(
+            _ ->
+                refreshFloor()
+                    .thenCompose(_ -> awaitAnswer(lookUpHorizon(firstId), SECOND_READ_TIMEOUT_S))
+                    .thenApply(answer -> answer.orElse(Optional.empty())))
+        .thenApply(horizon -> horizon.filter(proven -> id.sequence() < proven.getFirstSequence()));
+  }
+
+  /** Returns empty if a replica answers the look-up of {@code id}, and fails if none does. */
+  private CompletableFuture<Optional<PrunedHistoryException>> lookUpHorizon(InstructionId id) {
     return client
-        .lookUp(new InstructionId(id.member(), id.stream(), 0))
+        .lookUp(id)
         .handle(
             (_, failure) ->
                 Optional.ofNullable(failure)
-                    .flatMap(PrunedHistoryException::findIn)
-                    .filter(horizon -> id.sequence() < horizon.getFirstSequence()));
+                    .map(
+                        cause ->
+                            PrunedHistoryException.findIn(cause)
+                                .orElseThrow(() -> new CompletionException(cause))));
   }
 
   @Override
