@@ -7,8 +7,13 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In one later run, with a heap that rows had filled, none ended there |
 | Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none |
 | Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun |
-| Gateway | A plan that drops the record of a `new_key_prefix` should give 410 to repeated requests under that prefix. Signed keys are restored before a checkpoint that has their index, so a key that another gateway has confirmed could get 410. `findHorizonAbove` takes a timeout for "not pruned", so a stall during a rebuild may skip records that `keys/previous` has |
+| Gateway | A plan that drops the record of a `new_key_prefix` should give 410 to repeated requests under that prefix. Signed keys are restored before a checkpoint that has their index, so a key that another gateway has confirmed could get 410. `UnknownIndexes` shares one pause among all keys, so polling a pruned key can keep a restored one at 410. All three would only refuse keys. `UnknownIndexes` also does not compare the entry with the key, and relies on the writer's ownership of that identifier |
+| Lost keys | Seen once: the log stalled for a retention period while one table was wiped and the other replaced by an old copy. The wiped standby reported ready before it had restored a key, and a gateway skipped records although two replicas had shown lower horizons 20 s earlier. Unknown keys got `outcome_unknown` for 13 s, and nothing was paid twice |
+| Cutoffs | A gateway with a gap may have skipped a cutoff, and accepts any key with its prefix. So a key that has the prefix and is also a UUIDv7 below the cutoff is not barred there |
+| Repeated runs | If a run of bug 1264 is repeated after its filler is pruned, it reports `pruned` for a payment that was never made |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
+
+Refuted: a partly deleted `keys/previous` blocked no update, for ten sets of missing files (`PrunedKeysTest.aPartlyDeletedPreviousTableDoesNotBlockATableWithAGap`).
 
 ## Gaps in the tests
 
