@@ -14,6 +14,8 @@ One run each, on a busy machine. The figures before the fix are the tester's.
 | `outage_starts_endless_penalties.py`: 70/s of 6 ms, and an outage of 6 s | Receipts took 11 s, rising to 75 s | At most 0.2 s in the last 10 s |
 | `costly_instructions_stall_execution.py`: another member's median and longest outcome | 3.6 s and 5.4 s | 2.7 s and 9.2 s |
 
+Second runs gave up to 4.7 s, 0.2 s, and 2.2 s with 5.5 s. With 8 members the last row was 4.6 s and 7.9 s, against 1.0 s and 4.2 s before the fix.
+
 **Tests.** `memberDoesNotWaitOnceItsCostlyRunIsExecuted` and `burstOfAMemberWithoutRecentTimesIsTakenWhole` in `ExecutionBudgetTest` failed before. They replace the test that pinned the penalty.
 
 **Cost.** Nothing limits how often a member sends an unforeseen costly burst; that is open in bug 1046.

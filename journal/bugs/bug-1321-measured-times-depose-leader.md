@@ -8,6 +8,6 @@ Fixed; never released. An independent model tester found it in the [fix of bug 1
 It counts the bundles that it already watches, or a resent flood would pass through it.
 
 **Tests.** `ExecutionBudgetTest.leaderServesValidatorsWhateverItHasMeasured` failed before, and replaces two tests that pinned the budget on those routes. The test of vote withholding became an expected failure of bug 1046.
-`penalty_deposes_leader.py` with those pauses deposed no leader under its load. One run had two changes of leader before the load began, on a busy machine.
+In two runs of `penalty_deposes_leader.py`, none of ten paused leaders missed an inclusion deadline. One was replaced as "disconnected or silent", and one run had two changes of leader before its load began. The machine was busy.
 
 **Cost.** A lying leader or validator can ignore the budget; that is open in bug 1046.
