@@ -57,6 +57,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [What tier 2 and a view change add to a fault](faults-in-tier-2.md)
 - [The last seconds of a failover](failover-tails.md)
 - [Remedies for slow failovers that were not kept](failover-attempts.md)
+- [What kept a packed lab down](packed-lab-feedback.md)
 - [Freshness, absence and tokens before the send](freshness.md)
 - [Gateway](gateway.md)
 - [Every instruction through the gateway](gateway-instructions.md)

@@ -4,7 +4,7 @@
 
 **Cause.** The signer retried for ever on the event loop that runs the timeouts. It remembered a rejected PIN by its text, and only in memory.
 
-**Fix.** A command signs on another thread, and fails after `--timeout-s` (`TimedSigner`). Gateways and `--follow` still wait. `PinRejection` remembers the PIN file's identity and modification time, and `status` keeps those beside its metrics file.
+**Fix.** A command signs on another thread, and fails after `--timeout-s` (`TimedSigner`). A running gateway and a running `read --follow` still wait. `PinRejection` remembers the PIN file's identity and modification time, and `status` keeps those beside its metrics file.
 
 **In the SDK,** a failing HSM also suspended the read timeouts. `SigningMonitor` now fails a call from another thread once both it and one signature on its event loop have lasted for the read timeout. It counts one signature, not their sum,
 or a slow HSM would bring back bug 1126. Submissions are exempt, so none is reported as failed and sent afterwards. `SlowSignerTest` shows it, for a token and for a bundle. The cost, one timer for each read, was not measured.

@@ -32,6 +32,9 @@ So these remain: an error of up to 14 days for each boot, which ends when the cl
 Once a block with the wrong time is certified, it proves offline that no absent transfer with an earlier expiry will settle, and a bank may have paid again on that basis. No repair can let those transfers settle.
 That argument does not cover transfers that are signed after a repair, or the dates of later blocks.
 
+**An independent model tester refuted this argument for restarts without a reboot.** If all clocks step by 13 days and two replicas of four are restarted by SIGTERM, the step stays, although the kernels' clocks show that seconds have passed.
+An orderly restart is today's documented way to confirm a step. Keeping `clock-reference` then, and confirming a step by a file, would close that case. It is untried, and has no test of its own.
+
 ## The repair that is not built
 
 A new term could have a lower time, since it revokes every earlier bundle. This was examined by reading only:

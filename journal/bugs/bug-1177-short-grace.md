@@ -16,4 +16,6 @@ Open, and outside the promises: it takes more than `f` unnoticed rollbacks. **Fo
 **Not kept.** Every start of a bare quorum would pay a second of its 5 s, and 1,000 members [already need 4.2 s](../every-start-is-stale.md). Machines that boot after a power cut usually differ by more than any grace that fits in that bound.
 Only a longer bound for cold starts would make room for a useful one.
 
+An independent model tester refuted a part of this: a grace that shrinks with the number of members would cover 1 s in small clusters. That is untried, and would not cover 3 s.
+
 **Test.** `SupersededDiskTest.rolledBackMachinesKeepTheBlocksOfOneThatStartsThreeSecondsLate`, which is expected to fail.

@@ -7,14 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 
 /**
  * The file in which an operator states today's date, after an outage of more than {@link
  * ClockMonitor#MAX_UNCONFIRMED_OUTAGE}. It needs no restart, which would void a recovery plan.
  */
-final class ConfirmedDateFile {
-  static final String NAME = "confirmed-date";
+public final class ConfirmedDateFile {
+  public static final String NAME = "confirmed-date";
 
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
   private static final int POLL_INTERVAL_MS = 1000;
@@ -28,19 +30,28 @@ final class ConfirmedDateFile {
 
   /** Passes the file's date to the replica, until the thread is interrupted. */
   void watchFile(ProtocolThread protocol) throws InterruptedException {
+    LocalDate previousDate = null;
     while (true) {
-      try {
-        if (Files.exists(file)) {
-          LocalDate date = LocalDate.parse(Files.readString(file).replace("\uFEFF", "").strip());
-          protocol.queueEvent(replica -> replica.getClockMonitor().confirmDate(date));
-        }
-      } catch (IOException | DateTimeParseException e) {
-        if (!loggedFailure.equals(e.toString())) {
-          loggedFailure = e.toString();
-          LOGGER.log(Level.WARNING, "cannot read a date as YYYY-MM-DD from " + file + ": " + e);
-        }
+      LocalDate date = readDate();
+      if (!Objects.equals(date, previousDate)) {
+        protocol.queueEvent(replica -> replica.getClockMonitor().confirmDate(date));
+        previousDate = date;
       }
       Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  private @Nullable LocalDate readDate() {
+    try {
+      return Files.exists(file)
+          ? LocalDate.parse(Files.readString(file).replace("\uFEFF", "").strip())
+          : null;
+    } catch (IOException | DateTimeParseException e) {
+      if (!loggedFailure.equals(e.toString())) {
+        loggedFailure = e.toString();
+        LOGGER.log(Level.WARNING, "cannot read a date as YYYY-MM-DD from " + file + ": " + e);
+      }
+      return null;
     }
   }
 }

@@ -104,6 +104,26 @@ class ClockReferenceTest {
     waitUntilStepIsInLog();
   }
 
+  /** Bug 1352. */
+  @Test
+  void aDeletedDateConfirmsNothing() throws Exception {
+    closeServers();
+    clockStepMs.set(Duration.ofDays(30).toMillis());
+    startServers();
+    Path file = cluster.getConfig(0).dataDirectory().resolve(ConfirmedDateFile.NAME);
+    Files.writeString(file, LocalDate.now(ZoneOffset.UTC).plusDays(30).toString());
+    waitUntil("the date is confirmed", () -> !isDateRequested());
+
+    Files.delete(file);
+
+    waitUntil("the date is unconfirmed again", this::isDateRequested);
+  }
+
+  private boolean isDateRequested() {
+    String fault = servers.getFirst().getStatus().clockFault();
+    return fault != null && fault.contains(ConfirmedDateFile.NAME);
+  }
+
   private void waitUntilStepIsInLog() throws Exception {
     waitUntil(
         "the log has the new time",

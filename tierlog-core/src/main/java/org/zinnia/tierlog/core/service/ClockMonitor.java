@@ -94,8 +94,11 @@ public final class ClockMonitor {
     this.logTimeMs = logTimeMs;
   }
 
-  /** Takes the operator's statement of today's date. It has no effect on any other day. */
-  public void confirmDate(LocalDate date) {
+  /**
+   * Takes the operator's statement of today's date, or null if there is none. It has no effect on
+   * any other day.
+   */
+  public void confirmDate(@Nullable LocalDate date) {
     confirmedDate = date;
   }
 

@@ -6,6 +6,8 @@ import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,12 @@ class LabUpgradeTest {
 
     assertThat(runCommand("lab up --dir %s", directory).assertSuccess().err())
         .doesNotContain("activated");
+    assertThat(
+            LocalDate.parse(
+                Files.readString(lab.getReplica(0).findDataDirectory().resolve("confirmed-date"))
+                    .strip()))
+        .as("bug 1351: a later start confirms the date")
+        .isAfterOrEqualTo(LocalDate.now(ZoneOffset.UTC).minusDays(1));
     runCommand(
             "submit --lab %s --member 0 --from 0:0 --to 1:0 --amount 5 --wait-outcome --receipts %s",
             directory, directory.resolve("receipts"))

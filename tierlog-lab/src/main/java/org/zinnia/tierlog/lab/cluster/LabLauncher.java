@@ -92,6 +92,7 @@ public final class LabLauncher {
     ResourceCheck.checkThreads(stoppedCount, ResourceCheck.readAvailableThreads());
     for (int member : members) {
       ReplicaProvisioner.provisionReplica(lab, member, options.dataRoot());
+      ReplicaProvisioner.confirmDate(lab.getReplica(member));
       if (options.monitoringPort() != null) {
         ReplicaProvisioner.enableMonitoring(
             lab,

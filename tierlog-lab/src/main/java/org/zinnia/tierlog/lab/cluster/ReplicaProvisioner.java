@@ -1,12 +1,17 @@
 package org.zinnia.tierlog.lab.cluster;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.server.ConfirmedDateFile;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 
@@ -48,6 +53,22 @@ public final class ReplicaProvisioner {
             null)
         .withSegmentMib(lab.getSettings().selectSegmentMib())
         .write(replica.getConfigFile());
+  }
+
+  /**
+   * Confirms today's date to a replica that has run before, so that a lab of any age resumes. An
+   * emptied disk stays empty.
+   */
+  static void confirmDate(ReplicaDirectory replica) throws IOException {
+    Path dataDirectory = replica.findDataDirectory();
+    if (Files.exists(replica.getLogFile()) && Files.isDirectory(dataDirectory)) {
+      try (Stream<Path> files = Files.list(dataDirectory)) {
+        if (files.findAny().isPresent()) {
+          Files.writeString(
+              dataDirectory.resolve(ConfirmedDateFile.NAME), LocalDate.now(ZoneOffset.UTC) + "\n");
+        }
+      }
+    }
   }
 
   /** Makes later starts of a provisioned replica serve metrics on its host. */
