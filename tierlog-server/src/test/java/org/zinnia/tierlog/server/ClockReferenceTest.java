@@ -23,6 +23,9 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 /** Bug 6: only an operator's restart confirms a step of the clock. */
 @Timeout(180)
 class ClockReferenceTest {
+  /** Covers several rounds of clock queries. */
+  private static final Duration CLOCK_QUERY_TIME = Duration.ofSeconds(4);
+
   private final List<ReplicaServer> servers = new ArrayList<>();
   private final AtomicLong clockStepMs = new AtomicLong();
   private TestCluster cluster;
@@ -113,10 +116,17 @@ class ClockReferenceTest {
     Path file = cluster.getConfig(0).dataDirectory().resolve(ConfirmedDateFile.NAME);
     Files.writeString(file, LocalDate.now(ZoneOffset.UTC).plusDays(30).toString());
     waitUntil("the date is confirmed", () -> !isDateRequested());
+    Thread.sleep(CLOCK_QUERY_TIME);
 
     Files.delete(file);
 
     waitUntil("the date is unconfirmed again", this::isDateRequested);
+    Thread.sleep(CLOCK_QUERY_TIME);
+    Files.writeString(
+        cluster.getConfig(1).dataDirectory().resolve(ConfirmedDateFile.NAME),
+        LocalDate.now(ZoneOffset.UTC).plusDays(30).toString());
+    Thread.sleep(CLOCK_QUERY_TIME.multipliedBy(2));
+    assertThat(getLogTimeMs()).isLessThan(System.currentTimeMillis() + clockStepMs.get() / 2);
   }
 
   private boolean isDateRequested() {

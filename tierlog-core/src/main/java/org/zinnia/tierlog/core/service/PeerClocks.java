@@ -42,12 +42,14 @@ final class PeerClocks {
     }
     List<Integer> members = epoch.getValidators().getMembers();
     int peerCount = Math.min(PEERS_PER_QUERY, members.size());
-    outbox.multicast(
+    List<Integer> peers =
         IntStream.range(nextPeerIndex, nextPeerIndex + peerCount)
             .mapToObj(index -> members.get(index % members.size()))
             .filter(member -> member != self)
-            .toList(),
-        new PeerMessage.ClockQuery(getWallClockMs()));
+            .toList();
+    // A peer that no longer trusts its clock does not answer.
+    peers.forEach(agreeingPeers::clear);
+    outbox.multicast(peers, new PeerMessage.ClockQuery(getWallClockMs()));
     nextPeerIndex = (nextPeerIndex + peerCount) % members.size();
   }
 
