@@ -13,7 +13,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Repeated runs | If a run of bug 1264 is repeated after its filler is pruned, it reports `pruned` for a payment that was never made |
 | Plans, by testers of their fixes | Seen: under version 4, a lagging intact disk that returns after the draft stalls the plan. Seen once: after a site switch and the loss of all disks but an observer's, `recovery propose` said that a running member did not answer. `EpochDiscovery.compareBoundaries` exits without `DeferredExit`. Bugs 1322 and 1332 have no test in the suite |
 | Archives | If pruning deletes a segment that bug 1252's fix holds, a later one may be released without a snapshot. A repair below a copy's own marker sets no branch marker. An empty S3 prefix with stale part markers of 0.4.0 may refuse its first upload for good |
-| Recorded checks | Seen once each: a leaked Netty buffer in the SDK, and a former liar that stayed `recovering in lane 0` for 75 s |
+| Recorded checks | Seen twice: a leaked Netty buffer in the SDK. Seen once: a former liar that stayed `recovering in lane 0` for 75 s |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
 
 Refuted: a partly deleted `keys/previous` blocked no update, for ten sets of missing files (`PrunedKeysTest.aPartlyDeletedPreviousTableDoesNotBlockATableWithAGap`).

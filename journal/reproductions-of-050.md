@@ -4,7 +4,7 @@ An independent model tester ran 178 of the 195 scripts: 107 on `fb10b3bd` and 69
 `archive_import_hides_short_backup` lost its race six times, and `restored_range_lacks_certificates` was not repeated after its adaptation. Those that write over 3 GB were skipped.
 `cheap_instructions_stall_execution` held in a separate run: an outcome took 329 ms at the median, and at most 963 ms.
 
-Nobody else has checked these adaptations:
+A second model tester judged 21 of the 23 adapted files as strict. The tarball's script now compares outcomes again, and the original of `gateway_new_table_needs_expired_block` held too.
 
 | Scripts | Adaptation |
 |---|---|
@@ -26,23 +26,31 @@ The scripts of bugs 1124 to 1126, 1220, 1221 and of version 4's context loader h
 With seven members and a liar it held, on 58,519 entries. An upgrade from 0.4.0 under load held, with 5,801 payments.
 
 **With a plan and retention it was no clean pass.** The checker's model lacked the terms of reservations, which explained 915 of its 919 reports. The other four concern two transactions that got `PDNG` after an earlier `RJCT DT01`.
-Neither was paid, and that answer is documented once the rejection is pruned. One rejection was. The other was about 115 s old under a retention of 60 s, but no logged horizon shows that it was pruned. That is not traced.
+Neither was paid, and that answer is documented once the rejection is pruned. One rejection was. The other was about 115 s old under a retention of 60 s, but no logged horizon shows that it was pruned. A later tester found that answer correct.
 
-## Seeds with observers, governance and disk loss, on `6a5fbbac`
+## The recorded check, on `e16ea5c3`
 
-2,000 seeds from 900000 with four members held. Of 1,000 from 910000 with five, one stalled after a plan, and none violated safety. That was [bug 1178](bugs/bug-1178-plan-promotes-lost-standby.md), and the seed holds with its fix:
+The checker now has the terms of reservations and `PDNG`, and noticed 47 of 47 planted errors. On `0a37ed40` all its cases held, some after a correction of the checker. These runs were on a saturated machine.
 
-```sh
-./tierlog simulate --seed 910936 --members 5 --governance --observers --disk-loss --trace
-```
+| Case | Result |
+|---|---|
+| A liar; a liar on reads; jars and their upgrades; an upgrade from 0.4.0 under load; the demo | Held |
+| A plan and retention | Two reports: new keys were refused after both key tables had been rolled back during a long stall, as documented |
+| A plan that gives up blocks | No clean verdict. Pruning overtook the recorder, and 26 keys were refused below a cutoff that the plan had dropped |
+| Lost keys, with TLS | No verdict. Pruning overtook the recorder twice |
+| The scripts of bugs 1001 to 1063 | 25 held, one lacked its tarball, and 46 did not run. No other script ran |
 
-## Seeds with observers, governance and disk loss, after the fix of bug 1178
+## Seeds with observers, governance and disk loss
 
-| Members | Seeds | Result |
+On `e16ea5c3`, 3,800 seeds from 2000000 with four members held, as did 1,000 from 2100000 with five and 200 from 2200000 with eight.
+On `ff0f1dfc`, one of 8,000 from 3000000 with four members [violated an invariant](bugs/bug-1354-lane-signature-before-recovery.md).
+
+## All fixes against 0.4.0
+
+Three alternating runs on 32 cores of an AMD EPYC guest. Everything was saved. In the last run of `ff0f1dfc` the host withheld 7% of the CPU, and in the others at most 2%.
+
+| Figure | `45cf79e3` | `ff0f1dfc` |
 |---|---|---|
-| 4 | 2,830 from 1000000 | All held. The first 2,500 ran before the fix of bug 1237 |
-| 5 | 800 from 1010000 | Seed 1010632 reported a stall, as it does on `0a37ed40` |
-| 8 | 150 from 1020000 | All held |
-
-In seed 1010632, a removal committed just after two disks were emptied, and left three trusted disks of five. The simulated operators had decided before it that no plan was needed.
-They now decide again if the voters have changed, and the seed holds with one plan.
+| 28 members at 10,000/s: longest wait after the split, s | 3.0, 2.7, 2.4 | 2.7, 2.6, 4.1 |
+| The same after the power cut, s | 8.2, 7.9, 8.0 | 6.8, 7.2, 12.8 |
+| 4 members at 120,000/s: p99, ms | 296, 297, 344 | 297, 293, 359 |

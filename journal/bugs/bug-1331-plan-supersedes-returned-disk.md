@@ -1,6 +1,6 @@
 # Bug 1331: a plan made an intact disk stale that had returned after the draft, and stalled
 
-**Fixed by a refusal;** no release has it. **Found by** an independent model tester of the fix of [bug 1176](bug-1176-replaced-process-votes-under-plan.md), on real processes.
+**Open:** the disk now stays trusted, but the plan is refused, where 0.4.0 resumed. **Found by** an independent model tester of the fix of [bug 1176](bug-1176-replaced-process-votes-under-plan.md), on real processes.
 
 **Symptom.** A member had started without its data volume, and the plan named that process. After the signatures it restarted on its intact directory. `submit` accepted the plan, the disk became stale when the term began,
 and the command failed after 75 s. The second plan then had one intact disk fewer. Nothing was lost.
@@ -17,6 +17,7 @@ and the command failed after 75 s. The second plan then had one intact disk fewe
 | Prove by the mark that the named process has ended | An untrusted process leaves the mark alone, also while it signs under a plan. It would need a new record beside the mark |
 
 **Test.** `RecoveryPlanTest.aPlanIsRefusedIfItsQuorumNeedsATrustedDiskThatItWouldSupersede`.
-The tester's script demands that the first plan resumes the log, which it does not. A changed copy demands the refusal, and 40 s later a plan with that member intact, and a payment. It held in one run.
+The tester's script demands that the first plan resumes the log, which it does not. A changed copy demands the refusal, and 40 s later a plan with that member intact, and a payment. It held in one run, but an independent model tester judged it weaker.
+`.aPlanCountsAnIntactDiskThatReturnsAfterItsDraft` is the expected failure.
 
 **Cost.** The second round of signatures.

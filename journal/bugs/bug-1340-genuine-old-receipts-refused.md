@@ -18,6 +18,9 @@ A small difference in height or time proves nothing: a plan can follow any block
 **Tests.** `ReleasedReceiptTest` and the Node verifier's tests read one genuine receipt of each kind from `verifier/testdata/busy-0.2.0`. The build before this fix refused both files.
 `TermlessPlanTest` and the Node test with a real plan's receipts expected an exception for a mixed file. They now expect no outcome, and the cause.
 
-**Cost.** None in availability. Speed was not measured.
+`ReleasedUpgradeTest` failed once under load, because a receipt of 0.2.0 had no outcome. It now follows the upgrade step for such a file, and requires the same index and outcome.
+An independent model tester confirmed that the old test pinned the removed rule, and noted that a needlessly unproven outcome now passes it.
+
+**Cost.** Such a receipt loses its offline proof of the outcome, for good once its block is pruned. That is an exception to the promise that stored data opens whole. None in availability. Speed was not measured.
 
 **On real processes.** The tester's script, unchanged, held in one run: 8 of 8 receipts of a busy cluster of 0.2.0 were valid. After upgrades to version 5, all 8 were renewed, on an idle and on a busy log.

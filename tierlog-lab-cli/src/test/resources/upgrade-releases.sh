@@ -77,14 +77,33 @@ print_balances() {
   run_client 0 statement --json | tr -d ' \n' | grep -oP '"accounts":\[[^]]+]'
 }
 
+verify_receipt() {
+  "$tierlog" verify --genesis genesis.json --json "$1" | tr -d ' '
+}
+
+# Prints what the receipt file $2 of release $1 proves. If the log grew between the certificates of
+# a receipt of 0.2.0, the file proves no outcome, and the changelog's upgrade step renews it.
+print_receipt() {
+  local result
+  result=$(verify_receipt "$2")
+  grep -oE '"(valid|index|log_root)":[^,}]*' <<<"$result"
+  if [[ $1 == 0.2.0 && $result == *'"unproven_outcome_cause"'* ]]; then
+    cp "$2" renewed.json
+    run_client 0 read --id "$(basename "$2" .json | tr - :)" --wait-outcome \
+      --receipt renewed.json >&2 || (($? == 1))
+    diff <(grep -o '"index":[0-9]*' <<<"$result") <(verify_receipt renewed.json | grep -o '"index":[0-9]*')
+    result=$(verify_receipt renewed.json)
+  fi
+  grep -oE '"outcome":"[^"]+"' <<<"$result"
+}
+
 # Prints what replica $2 and the gateway answer about the log that release $1 left.
 print_answers() {
   local log_size
   log_size=$(<"log-size-$1")
   run_client 1 read --count "$log_size" --replica "$2"
   run_client 0 statement --since 0 --as-of "$log_size"
-  "$tierlog" verify --genesis genesis.json --json "receipts-$1"/*.json | tr -d ' ' |
-    grep -oE '"(valid|index|outcome|log_root)":[^,}]*'
+  for file in "receipts-$1"/*.json; do print_receipt "$1" "$file"; done
   fetch_url "$GATEWAY/v1/members/3/incoming-payments?first_index=0&end_index=$log_size" |
     grep -oE '"(index|amount|attachment)":[^,}]*'
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
@@ -23,6 +24,16 @@ class CombinedFaultsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 1354: after a plan, a replica signs in a lane before it has recovered",
+      withExceptions = AssertionError.class)
+  void everyInvariantHoldsInSeed3001484() throws InterruptedException {
+    Campaign campaign = new Campaign(createOverrides(4, true, true), null);
+
+    assertThat(campaign.runSeeds(3_001_484, 1, 1).failures()).isEmpty();
+  }
+
+  @Test
   void theGenesisHasTheRequestedProtocolVersion() {
     Cluster cluster = new Cluster(Scenario.draw(1, createOverrides(true, true)).cluster(), 1);
 
@@ -32,8 +43,13 @@ class CombinedFaultsTest {
   }
 
   private static Scenario.Overrides createOverrides(boolean hasGovernance, boolean hasDiskLoss) {
+    return createOverrides(5, hasGovernance, hasDiskLoss);
+  }
+
+  private static Scenario.Overrides createOverrides(
+      int memberCount, boolean hasGovernance, boolean hasDiskLoss) {
     return new Scenario.Overrides(
-        5,
+        memberCount,
         null,
         null,
         hasGovernance,

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.protocol.governance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -128,6 +130,19 @@ class RecoveryPlanTest {
         .hasMessageContaining("members [2] have another nonce");
     checkPlan(plan, Map.of(0, intact, 1, lost, 2, returned, 3, intact));
     checkPlan(plan, Map.of(0, intact, 1, lost, 2, resumed));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1331: a disk that returns after the draft needs a second plan",
+      withExceptions = AssertionError.class)
+  void aPlanCountsAnIntactDiskThatReturnsAfterItsDraft() {
+    RecoveryReport intact = createReport(6, List.of(0, 1, 2));
+    RecoveryPlan plan = draftPlan(Map.of(0, intact, 1, lost, 2, lost));
+    RecoveryReport returned = new RecoveryReport(new Nonce(5, 6), true, intact.highest(), true);
+
+    assertThatNoException()
+        .isThrownBy(() -> checkPlan(plan, Map.of(0, intact, 1, lost, 2, returned)));
   }
 
   @Test

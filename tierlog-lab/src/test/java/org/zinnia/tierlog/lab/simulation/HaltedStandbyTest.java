@@ -1,0 +1,74 @@
+package org.zinnia.tierlog.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
+import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+
+/** Bug 1353: a plan has discarded a standby's last blocks, and its voter is down. */
+class HaltedStandbyTest {
+  private static final int STANDBY = 1001;
+
+  private final Cluster cluster =
+      Fixtures.startCluster(
+          SnapshotCluster.createSpec(4, 1, 32 << 20)
+              .withObservers(List.of(STANDBY))
+              .withProtocolVersion(ProtocolVersion.LATEST),
+          _ -> List.of(),
+          0);
+
+  @BeforeEach
+  void discardLastBlocksOfStandby() {
+    new SimulatedObservers(cluster).admitObservers();
+    List<Machine> voters = Fixtures.getMachines(cluster, 0, 1, 2, 3);
+    cluster.getScheduler().runFor(5000);
+    voters.forEach(Machine::backUpDisk);
+    cluster.getScheduler().runFor(10_000);
+    cluster.getSite(STANDBY).killProcess();
+    restoreBackups(voters);
+    assertThat(runPlan(voters)).isTrue();
+    cluster.getSite(1).killProcess();
+  }
+
+  @Test
+  void aSecondPlanResumesWhileTheStandbyIsDown() {
+    List<Machine> voters = Fixtures.getMachines(cluster, 0, 2, 3);
+    restoreBackups(voters);
+
+    assertThat(runPlan(voters)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1353: the plan resumes from a block that the halted standby does not supply",
+      withExceptions = AssertionError.class)
+  void aSecondPlanResumesBesideTheHaltedStandby() {
+    cluster.getSite(STANDBY).startProcess();
+    cluster.getScheduler().runFor(20_000);
+    List<Machine> voters = Fixtures.getMachines(cluster, 0, 2, 3);
+    restoreBackups(voters);
+
+    assertThat(runPlan(voters)).isTrue();
+  }
+
+  private void restoreBackups(List<Machine> voters) {
+    voters.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(1000);
+    voters.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
+  }
+
+  /** Returns whether {@code voters} are active under a plan that all running sites report for. */
+  private boolean runPlan(List<Machine> voters) {
+    SimulatedOperators operators = new SimulatedOperators(cluster);
+    operators.submitPlan(operators.signPlan());
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 60_000);
+    return voters.stream().allMatch(voter -> voter.getStatus().isActive());
+  }
+}
