@@ -2,7 +2,8 @@ package org.zinnia.tierlog.consensus;
 
 /**
  * Whether a process may sign in one engine, and on what grounds. Tier 2's stage carries over to
- * both engines of the next epoch. See docs/reference/recovery.md.
+ * both engines of the next epoch, except an assumption to a lane before its plan's term. See
+ * docs/reference/recovery.md.
  */
 public enum RecoveryStage {
   /** Its disk matches the mark, but may have been rolled back with it. It signs nothing binding. */

@@ -46,7 +46,7 @@ public abstract class TierHost implements EngineHost {
         this,
         services.clock(),
         stored.orElseGet(() -> EngineState.createInitial(config.validators())),
-        start.recoveryStage());
+        services.diskTrust().selectFirstStage(engine, start.recoveryStage()));
   }
 
   @Override

@@ -109,6 +109,18 @@ public final class DiskTrust {
     }
   }
 
+  /**
+   * Returns the stage in which {@code engine} starts, if tier 2 has reached {@code inherited}. A
+   * plan replaces lost safety state only in its own term, and a lane never changes its term.
+   */
+  public RecoveryStage selectFirstStage(EngineId engine, RecoveryStage inherited) {
+    return inherited == RecoveryStage.CERTIFICATE_ASSUMED
+            && !engine.isTopLayer()
+            && getTerm(engine.epoch()) < planTerm
+        ? RecoveryStage.STALE
+        : inherited;
+  }
+
   /** Returns whether {@code boundary} starts the term of a plan that names this very process. */
   public boolean isNamedBy(Checkpoint boundary) {
     return boundary.listNamedProcesses().contains(new NamedProcess(siteId, processNonce));

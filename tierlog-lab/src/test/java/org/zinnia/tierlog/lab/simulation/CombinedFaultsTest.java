@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
@@ -24,9 +23,6 @@ class CombinedFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1354: after a plan, a replica signs in a lane before it has recovered",
-      withExceptions = AssertionError.class)
   void everyInvariantHoldsInSeed3001484() throws InterruptedException {
     Campaign campaign = new Campaign(createOverrides(4, true, true), null);
 
