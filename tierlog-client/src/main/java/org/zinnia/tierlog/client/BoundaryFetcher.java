@@ -344,7 +344,7 @@ public final class BoundaryFetcher {
   public static ManagedChannel openChannel(Address address, Predicate<Bytes> isTrusted) {
     ChannelCredentials credentials =
         TlsChannelCredentials.newBuilder().trustManager(new PinnedTrustManager(isTrusted)).build();
-    return Grpc.newChannelBuilderForAddress(address.host(), address.port(), credentials)
+    return Grpc.newChannelBuilder(address.toGrpcTarget(), credentials)
         .maxInboundMessageSize(WireBytes.MAX_MESSAGE_BYTES)
         .disableServiceConfigLookUp()
         .build();

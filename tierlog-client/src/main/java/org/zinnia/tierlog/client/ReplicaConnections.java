@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
-import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
@@ -195,8 +194,7 @@ final class ReplicaConnections {
   }
 
   private ManagedChannel openChannel(int replica, Member member) {
-    Address address = member.clientAddress();
-    return NettyChannelBuilder.forAddress(address.host(), address.port())
+    return NettyChannelBuilder.forTarget(member.clientAddress().toGrpcTarget())
         .eventLoopGroup(loop)
         .executor(loop)
         .channelFactory(

@@ -3,11 +3,14 @@ package org.zinnia.tierlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.ManagedChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -20,6 +23,37 @@ class BoundaryFetcherTest {
     EpochChain epochs = new EpochChain(new SigningCluster(4, 1).getEpoch());
 
     assertThat(BoundaryFetcher.fetchBoundaries(epochs, new Address("bank_1.invalid", 1))).isFalse();
+  }
+
+  /** Bug 1380. Opening a channel resolves no name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dns",
+        "DNS",
+        "unix",
+        "xds",
+        "static",
+        "a@b",
+        "@b",
+        "::1",
+        "[::1]",
+        "[::1]:80#",
+        "[::1]:80/",
+        "fe80::1%1",
+        "[fe80::1%lo]",
+        "a.",
+        "1",
+        "127.0.0.1"
+      })
+  void opensAChannelToEveryUriHost(String host) {
+    Address address = new Address(host, 80);
+    assertThat(address.hasUriHost()).isTrue();
+
+    ManagedChannel channel = BoundaryFetcher.openChannel(address, _ -> true);
+
+    assertThat(channel.authority()).endsWith(":80");
+    channel.shutdownNow();
   }
 
   /** Bug 1109. */

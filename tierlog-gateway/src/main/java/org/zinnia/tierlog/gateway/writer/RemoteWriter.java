@@ -40,7 +40,7 @@ final class RemoteWriter implements PaymentStore, CheckpointSource, AutoCloseabl
 
   RemoteWriter(Announcement writer, MemberIdentity identity) throws SSLException {
     channel =
-        NettyChannelBuilder.forAddress(writer.address().host(), writer.address().port())
+        NettyChannelBuilder.forTarget(writer.address().toGrpcTarget())
             .sslContext(
                 GrpcSslContexts.forClient()
                     .protocols("TLSv1.3")

@@ -31,10 +31,29 @@ public record Address(String host, int port) implements Encodable {
   /** Returns whether a URI can have this host. gRPC throws when it is given any other. */
   public boolean hasUriHost() {
     try {
-      return new URI(null, null, host, port, null, null, null).getPort() == port;
+      return parseAuthority().getPort() == port;
     } catch (URISyntaxException _) {
       return false;
     }
+  }
+
+  /**
+   * Returns the target of a gRPC channel. Given only host and port, gRPC would take a host such as
+   * {@code unix} for the target's scheme.
+   *
+   * @throws IllegalStateException unless {@link #hasUriHost}
+   */
+  public String toGrpcTarget() {
+    Checks.checkState(hasUriHost(), "address %s has no valid host name", this);
+    try {
+      return new URI("dns", "", "/" + parseAuthority().getHost() + ":" + port, null).toString();
+    } catch (URISyntaxException e) {
+      throw new IllegalStateException("address " + this + " is no valid URI path", e);
+    }
+  }
+
+  private URI parseAuthority() throws URISyntaxException {
+    return new URI(null, null, host, port, null, null, null);
   }
 
   @Override
