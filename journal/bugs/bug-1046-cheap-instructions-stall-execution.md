@@ -40,7 +40,11 @@ instructions past their block. A jar's `endBlock` and the hashing of rows are ch
 
 **Tests.** `RejectionCostTest` and `LedgerEncodingTest.truncatedInstructionCreatesNoStackTrace` failed before the fix: 2,000 voids allocated 37 MB, against 2.8 MB for an unknown reservation. A first test of the
 truncated instruction ran through the test kit, whose shallow stack made it pass without the fix. `LedgerEncodingTest` also compares the validation with the former parser, for every changed byte. 
-`ExecutionBudgetTest` covers the second fix. It replaces the expected failure for a one-byte instruction, which pinned a charge by bytes, and has two for the open cases. A lying leader was not observed on real processes.
+`ExecutionBudgetTest` covers the second fix. It has expected failures for a burst, a lying leader and a lying validator. Neither liar was observed on real processes.
+
+Model reviewers found that the fixes had weakened two tests. `RejectionCostTest`'s expected failure for a one-byte instruction had been deleted, although a member without measured times is still charged only for bytes. It is back, with the same body.
+The three assertions on demanded and watched bundles that [bug 1321](bug-1321-measured-times-depose-leader.md) inverted are back as expected failures. They contradict that bug's test for as long as the budget rests on each replica's own measurements.
+Two further ones, for a flood through one validator, do not: a limit for each validator could pass them.
 
 **Cost.** A valid instruction's fields are read twice, and each run reads two clocks twice; not measured. 120,000/s was not run, and a test only models it.
 An honest 15,000/s on 8 members and those 4 cores was all saved, with a p99 of 4.9 and 6.1 s, against 8.0 and 10.7 s on an earlier commit. The machine's other load varied too much to read a gain or a cost from that.

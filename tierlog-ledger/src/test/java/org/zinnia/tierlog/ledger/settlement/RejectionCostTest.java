@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.protocol.Checks;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.runtime.testkit.ApplicationTester;
 
 /** A member is charged the mean time of its recent instructions, so short ones must cost alike. */
@@ -68,6 +70,22 @@ class RejectionCostTest {
             Outcome.RESERVATION_MISMATCH);
 
     assertThat(mismatchBytes).isLessThan(2 * unknownBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1046: until a member's times are measured, lanes charge it only for its bytes",
+      withExceptions = AssertionError.class)
+  void shortInstructionsCostAboutAsMuchForEachByteAsPayments() {
+    Bytes payment =
+        new Transfer(LEG.payer(), LEG.payee(), Long.MAX_VALUE, Bytes.wrap(new byte[375])).toBytes();
+    Bytes shortInstruction = Bytes.wrap(new byte[1]);
+
+    long paymentBytes = measureInstructions(0, payment, Outcome.INSUFFICIENT_FUNDS);
+    long shortBytes = measureInstructions(0, shortInstruction, Outcome.MALFORMED);
+
+    assertThat(shortBytes / (Integer.BYTES + shortInstruction.getLength()))
+        .isLessThan(2 * paymentBytes / (Integer.BYTES + payment.getLength()));
   }
 
   private void reserveManyLegs() {

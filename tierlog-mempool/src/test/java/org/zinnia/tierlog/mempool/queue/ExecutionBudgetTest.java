@@ -31,6 +31,8 @@ class ExecutionBudgetTest {
   private static final int FLOODER = 1;
   private static final int OTHER_MEMBER = 2;
   private static final int BUNDLE_SIZE = 100;
+  private static final String LYING_VALIDATOR_BUG =
+      "Bug 1046: a leader serves whatever a lying validator demands or watches";
 
   private final LaneFixture fixture =
       new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
@@ -70,13 +72,48 @@ class ExecutionBudgetTest {
 
   @Test
   void heldBundleIsTakenOnceTheBacklogIsExecuted() {
-    Run pending = exhaustBudget();
-    mempool.offerBundle(0, Route.ENTRY, createBundles(FLOODER, 1).getFirst());
-    assertThat(takeMembers()).isEmpty();
+    assertBundleIsHeldUntilExecution(Route.ENTRY);
+  }
 
-    backlog.onExecuted(List.of(new RunTime(pending, (double) budgetMs)));
+  @Test
+  @ExpectedToFail(value = LYING_VALIDATOR_BUG, withExceptions = AssertionError.class)
+  void demandedBundleDoesNotBypassTheBudgetAndIsNotLost() {
+    assertBundleIsHeldUntilExecution(Route.DEMANDED);
+  }
 
-    assertThat(takeMembers()).containsExactly(FLOODER);
+  @Test
+  @ExpectedToFail(value = LYING_VALIDATOR_BUG, withExceptions = AssertionError.class)
+  void watchedBundleDoesNotBypassTheBudgetAndIsNotLost() {
+    assertBundleIsHeldUntilExecution(Route.WATCHED);
+  }
+
+  @Test
+  @ExpectedToFail(value = LYING_VALIDATOR_BUG, withExceptions = AssertionError.class)
+  void watchedBundleBeyondTheBudgetIsHeldAlone() {
+    assertThat(takeWatchedBundlesOfBothMembers()).containsExactly(OTHER_MEMBER);
+  }
+
+  @Test
+  void watchedBundleBeyondTheBudgetBlocksNoOtherMember() {
+    assertThat(takeWatchedBundlesOfBothMembers()).contains(OTHER_MEMBER);
+  }
+
+  @Test
+  @ExpectedToFail(value = LYING_VALIDATOR_BUG, withExceptions = AssertionError.class)
+  void floodThatOneValidatorDemandsStaysWithinAFewBudgets() {
+    assertFloodStaysWithinAFewBudgets(Route.DEMANDED);
+  }
+
+  @Test
+  @ExpectedToFail(value = LYING_VALIDATOR_BUG, withExceptions = AssertionError.class)
+  void floodThatOneValidatorWatchesStaysWithinAFewBudgets() {
+    assertFloodStaysWithinAFewBudgets(Route.WATCHED);
+  }
+
+  /** The control of the two tests above. */
+  @Test
+  void floodOfAnEntryReplicaStaysWithinAFewBudgets() {
+    assertFloodStaysWithinAFewBudgets(Route.ENTRY);
   }
 
   /** Bug 1321. The validator may have measured shorter times than the leader. */
@@ -201,6 +238,36 @@ class ExecutionBudgetTest {
 
     assertThat(takeMembers().size() * Limits.MAX_BUNDLE_INSTRUCTIONS * costlyMs)
         .isLessThan(2.0 * budgetMs);
+  }
+
+  private void assertBundleIsHeldUntilExecution(Route route) {
+    Run pending = exhaustBudget();
+    mempool.offerBundle(0, route, createBundles(FLOODER, 1).getFirst());
+    assertThat(takeMembers()).isEmpty();
+
+    backlog.onExecuted(List.of(new RunTime(pending, (double) budgetMs)));
+
+    assertThat(takeMembers()).containsExactly(FLOODER);
+  }
+
+  /** Each bundle takes one budget, and another member of the committee sends them all. */
+  private void assertFloodStaysWithinAFewBudgets(Route route) {
+    int sender =
+        lane.getCommittee().getMembers().stream()
+            .filter(member -> member != 0)
+            .findFirst()
+            .orElseThrow();
+    executeRun(FLOODER, BUNDLE_SIZE, (double) budgetMs);
+    createBundles(FLOODER, 8).forEach(bundle -> mempool.offerBundle(sender, route, bundle));
+
+    assertThat(takeMembers()).hasSizeBetween(1, 3);
+  }
+
+  private List<Integer> takeWatchedBundlesOfBothMembers() {
+    exhaustBudget();
+    mempool.offerBundle(0, Route.WATCHED, createBundles(FLOODER, 1).getFirst());
+    mempool.offerBundle(0, Route.WATCHED, createBundles(OTHER_MEMBER, 1).getFirst());
+    return takeMembers();
   }
 
   /** Returns the run that is ordered and not executed. */
