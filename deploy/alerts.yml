@@ -51,6 +51,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has committed no block for a minute"
+          description: "If /servingz names the clock, correct it. If it is correct, write the current time from another clock as YYYY-MM-DDThh:mmZ to confirmed-date in the data directory"
 
       - alert: TierlogInstructionsUnsaved
         # The range bridges the expiry of a stream, which its client then sends again.

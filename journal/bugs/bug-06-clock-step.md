@@ -89,5 +89,5 @@ but only if they were fresh, and freshness is judged with the same tolerance. A 
 
 ## Keeping the reference across automatic restarts
 
-A first attempt was left unmerged for lack of a test run. In 0.4.0 a replica stores its clock offset with the boot id, and deletes it on SIGTERM, so only an operator's restart confirms a step (`ClockReferenceTest`).
+A first attempt was left unmerged for lack of a test run. In 0.4.0 a replica stores its clock offset with the boot id, and deletes it on SIGTERM, so only an operator's restart confirms a step (`ClockReferenceTest`). Since [bug 1144](bug-1144-wrong-time-stays.md#restarts-without-a-reboot), no restart does.
 The rest is a limit: `LogTimeTest.aWrongTimeThatAQuorumBootsWithIsNeverLoweredAndStopsNoCommit` replaces the expected failure. A reboot or a lost directory would still lose the reference.

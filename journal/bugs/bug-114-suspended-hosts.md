@@ -19,7 +19,7 @@ In run A, hypervisors pause all but `f` hosts for a time `d`, and a time server 
 The other replicas have the same disks, clock readings and messages in both. A block must be within two minutes of the true time: a later one is [bug 6](bug-06-clock-step.md), and an earlier one is [bug 7](bug-07-backdated-blocks.md).
 
 **Above four minutes no timestamp is right in both runs,** so no fix is possible. A wait of any length only bets that run B would have been corrected by then.
-The log waits for `d`, five minutes at least, or until more than `f` replicas restart. `LogTimeTest.theLogResumesAtOnceAfterAPauseOfAnHour` is run A, and is expected to fail.
+The log waits for `d`, five minutes at least, or until more than `f` operators [state the time](bug-1144-wrong-time-stays.md#restarts-without-a-reboot) or reboot. `LogTimeTest.theLogResumesAtOnceAfterAPauseOfAnHour` is run A, and is expected to fail.
 Run B is the 60-minute case of `.aBriefStepOfAllClocksDoesNotMoveTheLogsTime`.
 
 **From two to four minutes** the midpoint is right in both. A model developer tried that in the simulator: a replica whose clock has stepped proposes the midpoint, and votes for timestamps within two minutes of both times.

@@ -1,6 +1,6 @@
 # Bug 1144: a wrong time with which a quorum boots stays
 
-Fixed for errors of over 14 days, and **open** for smaller ones. **Found by** a review of [bug 6](bug-06-clock-step.md). After a quorum boots with a time far ahead, transfers with an expiry are `expired` and nothing is pruned until the clocks reach it.
+Fixed for restarts without a reboot and for errors of over 14 days, and **open** for smaller ones with a reboot. **Found by** a review of [bug 6](bug-06-clock-step.md). After a quorum boots with a time far ahead, transfers with an expiry are `expired` and nothing is pruned until the clocks reach it.
 
 **Cause.** A start counted as its member's word that the clock is right, however far it was from the log.
 
@@ -33,7 +33,38 @@ Once a block with the wrong time is certified, it proves offline that no absent 
 That argument does not cover transfers that are signed after a repair, or the dates of later blocks.
 
 **An independent model tester refuted this argument for restarts without a reboot.** If all clocks step by 13 days and two replicas of four are restarted by SIGTERM, the step stays, although the kernels' clocks show that seconds have passed.
-An orderly restart is today's documented way to confirm a step. Keeping `clock-reference` then, and confirming a step by a file, would close that case. It is untried, and has no test of its own.
+The next section closes that case.
+
+## Restarts without a reboot
+
+**Cause.** SIGTERM deleted `clock-reference`, because an orderly restart was the documented way to confirm a step. Upgrades by hand, service managers and hopeful operators send it too.
+
+**Fix.** No stop deletes the file. An operator confirms a step by writing the current time to `confirmed-date`, which is now [bug 114](bug-114-suspended-hosts.md)'s way out.
+
+| Rejected on paper | Why |
+|---|---|
+| A date confirms a step | The true date would confirm a wrong hour, and so would the morning's forgotten file |
+| Compare the file with the clock at each poll | Operators would have to write within the same two minutes. So the time is kept as an offset from the monotonic clock |
+| Keep that offset while the file exists | A local time with the suffix `Z` would wait for the day on which the clock is set to local time. It is dropped once the clock differs or a block agrees |
+| Accept a time that is in the file at the start | Its age is unknown, so it could confirm a later step backwards |
+| The replica deletes the file | Nobody could withdraw a mistake: [bug 1352](bug-1352-deleted-date-stays-confirmed.md) |
+
+**Tests.** `ClockReferenceTest.anOrderlyRestartDoesNotConfirmAStep` failed before. The four tests after it, and five in `LogTimeTest` from `afterAHiddenPauseMoreThanFConfirmedTimesResumeTheLog` on, cover the file.
+`RetentionTest.anUnconfirmedDateAYearAheadDeletesNothing` covers the wait for a date; it found no fault. Four real replicas ran under libfaketime, once each:
+
+| Case | Result |
+|---|---|
+| All clocks step by 13 days, and two replicas restart by SIGTERM | Before: the log is 13 days ahead. After: it waits, also once all have restarted |
+| Then two files with the true time and two with the wrong date; a wrong time that is deleted, or left across a restart, beside a second one | It waits, and commits 1.1 s after the clocks' correction |
+| All clocks step by an hour, as after a hidden pause | It waits with one file, and commits 1.7 s after the second |
+| A second step, with those files still there | It waits |
+| A step back by an hour, behind the log | Two files resume it. After a restart of all, they have to be written again |
+
+**Changed tests.** `anOperatorsRestartConfirmsAStep` pinned the removed rule, and `moreThanFConfirmedTimesConfirmAStep` replaces it with the same step and assertion.
+Two more cases of `ClockReferenceTest`, and `GovernanceCommandsTest.aRecordIsOrderedAfterAQuorumHasStartedWithAWrongTime`, now void the reference as a reboot does. `LogTimeTest` expects the new message. A simulated restart has always been a reboot.
+
+**Cost.** If nearly all replicas are stopped while their clocks are corrected by over two minutes, or while their virtual machines are paused, the log then waits as for any step, or for more than `f` files.
+While the corrected clocks are behind the log, that repeats at each restart of nearly all. Storing a confirmed offset would end this, but a mistake could then not be withdrawn.
 
 ## The repair that is not built
 

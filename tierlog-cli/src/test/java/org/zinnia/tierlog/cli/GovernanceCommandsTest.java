@@ -48,6 +48,7 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.replica.DiscardedLogException;
+import org.zinnia.tierlog.server.ClockReferenceFile;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.DataDirectory;
@@ -285,7 +286,7 @@ class GovernanceCommandsTest {
             Polling.waitUntil(
                 timeout, () -> cluster.getServer(0).getStatus().checkpoint().height() > 16))
         .isTrue();
-    members.forEach(cluster::stopReplica);
+    stopHosts(members);
     cluster.setClockOffsetMs(Duration.ofDays(8).toMillis());
     for (int member : members) {
       cluster.startReplica(member);
@@ -300,7 +301,7 @@ class GovernanceCommandsTest {
                               > System.currentTimeMillis() + Duration.ofDays(7).toMillis()))
           .isTrue();
     }
-    members.forEach(cluster::stopReplica);
+    stopHosts(members);
     cluster.setClockOffsetMs(0);
     for (int member : members) {
       cluster.startReplica(member);
@@ -828,6 +829,14 @@ class GovernanceCommandsTest {
     ReceiptVerifier verifier = new ReceiptVerifier(cluster.getGenesis(), GovernanceCluster.CRYPTO);
     for (Receipt receipt : List.of(receipts).reversed()) {
       assertThat(verifier.verifyReceipt(receipt.toFile()).getIndex()).isEqualTo(receipt.getIndex());
+    }
+  }
+
+  /** Stops the replicas, and voids their clock references as a reboot does. */
+  private void stopHosts(List<Integer> members) throws IOException {
+    for (int member : members) {
+      cluster.stopReplica(member);
+      Files.deleteIfExists(cluster.getDataDirectory(member).resolve(ClockReferenceFile.NAME));
     }
   }
 }

@@ -16,11 +16,11 @@ import org.zinnia.tierlog.core.service.ClockMonitor;
 
 /**
  * Hands the reference of the {@link ClockMonitor} to the next process on the same boot. Without it,
- * a crash, a repair or an upgrade would confirm a step of the wall clock, as only an operator's
- * restart should. The file is never synced, since it is void after a reboot. Thread-safe.
+ * any restart would confirm a step of the wall clock. The file is never synced, since it is void
+ * after a reboot.
  */
-final class ClockReferenceFile {
-  static final String NAME = "clock-reference";
+public final class ClockReferenceFile {
+  public static final String NAME = "clock-reference";
 
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
@@ -30,7 +30,6 @@ final class ClockReferenceFile {
   private final String bootId;
   private final Pattern contentPattern;
   private OptionalLong savedOffsetMs = OptionalLong.empty();
-  private boolean isDeleted;
 
   ClockReferenceFile(Path dataDirectory) throws IOException {
     this.file = dataDirectory.resolve(NAME);
@@ -60,8 +59,8 @@ final class ClockReferenceFile {
     }
   }
 
-  private synchronized void saveOffset(OptionalLong offsetMs) {
-    if (isDeleted || offsetMs.isEmpty() || offsetMs.equals(savedOffsetMs)) {
+  private void saveOffset(OptionalLong offsetMs) {
+    if (offsetMs.isEmpty() || offsetMs.equals(savedOffsetMs)) {
       return;
     }
     savedOffsetMs = offsetMs;
@@ -69,16 +68,6 @@ final class ClockReferenceFile {
       Files.writeString(file, bootId + " " + offsetMs.getAsLong() + "\n");
     } catch (IOException e) {
       LOGGER.log(Level.WARNING, "cannot write the clock reference: " + e);
-    }
-  }
-
-  /** Makes the next process trust its clock. */
-  synchronized void deleteFile() {
-    isDeleted = true;
-    try {
-      Files.deleteIfExists(file);
-    } catch (IOException e) {
-      LOGGER.log(Level.WARNING, "cannot delete the clock reference: " + e);
     }
   }
 }

@@ -78,7 +78,6 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   private final FileCheckThread fileCheck;
   private final Transport transport;
   private final LogService service;
-  private final ClockReferenceFile clockReference;
   private volatile boolean isUpgradeDue;
 
   /**
@@ -121,7 +120,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     EpochChain epochs = new EpochChain(firstEpoch);
     ReplicaKeyring keyring =
         new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto(), credentials);
-    clockReference = new ClockReferenceFile(config.dataDirectory());
+    ClockReferenceFile clockReference = new ClockReferenceFile(config.dataDirectory());
     ReplicaEndpoints endpoints;
     try {
       // A new store is bound to the member id, so a wrong id or key must fail before it is created.
@@ -253,7 +252,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       addResource(
           new BackgroundTask("the upgrade watch", lifecycle, () -> stopForUpgrade(upgrade)));
     } catch (IOException | RuntimeException | Error e) {
-      closeResources();
+      close();
       throw e;
     }
     long height = getStatus().checkpoint().height();
@@ -358,14 +357,6 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   /** Stops the threads, then closes the store. It must not be called from a hook. */
   @Override
   public synchronized void close() {
-    // Neither a failure nor an upgrade has stopped the replica, so its operator has.
-    if (lifecycle.isRunning()) {
-      clockReference.deleteFile();
-    }
-    closeResources();
-  }
-
-  private synchronized void closeResources() {
     lifecycle.stop();
     while (!resources.isEmpty()) {
       try {

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.server.config.DataDirectory;
 
-/** Bug 6: only an operator's restart confirms a step of the clock. */
+/** Bugs 6 and 1144: no restart confirms a step of the clock, but an operator's file does. */
 @Timeout(180)
 class ClockReferenceTest {
   /** Covers several rounds of clock queries. */
@@ -67,22 +69,77 @@ class ClockReferenceTest {
     assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
   }
 
+  /** Bug 1144. */
   @Test
-  void anOperatorsRestartConfirmsAStep() throws Exception {
+  void anOrderlyRestartDoesNotConfirmAStep() throws Exception {
     closeServers();
     startServers();
+
+    assertStepStaysUnconfirmed();
+    clockStepMs.set(0);
+    long correctedAtMs = System.currentTimeMillis();
+    waitUntil("the log commits", () -> getLogTimeMs() >= correctedAtMs);
+    assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
+  }
+
+  /** Bug 114. */
+  @Test
+  void moreThanFConfirmedTimesConfirmAStep() throws Exception {
+    closeServers();
+    startServers();
+
+    writeConfirmation(0, getSteppedTime().truncatedTo(ChronoUnit.MINUTES) + "\r\n");
+    writeConfirmation(1, getSteppedTime().atOffset(ZoneOffset.ofHours(2)).toString());
 
     waitUntilStepIsInLog();
   }
 
   @Test
+  void neitherADateNorAnotherTimeConfirmsAStep() throws Exception {
+    writeConfirmation(0, LocalDate.ofInstant(getSteppedTime(), ZoneOffset.UTC).toString());
+    writeConfirmation(1, Instant.now().toString());
+    writeConfirmation(2, getSteppedTime().atOffset(ZoneOffset.UTC).toLocalDateTime().toString());
+    writeConfirmation(3, "+999999999-01-01T00:00Z");
+
+    assertStepStaysUnconfirmed();
+  }
+
+  @Test
+  void aTimeFromBeforeTheStartConfirmsNothingUntilItIsWrittenAgain() throws Exception {
+    String time = getSteppedTime().toString();
+    closeServers();
+    writeConfirmation(0, time);
+    writeConfirmation(1, time);
+    startServers();
+    assertStepStaysUnconfirmed();
+
+    writeConfirmation(0, time);
+    writeConfirmation(1, time);
+
+    waitUntilStepIsInLog();
+  }
+
+  /** Bug 1352. */
+  @Test
+  void aDeletedTimeConfirmsNothing() throws Exception {
+    waitUntil("the step is noticed", this::isDateRequested);
+    Path file = writeConfirmation(0, getSteppedTime().toString());
+    waitUntil("the time is confirmed", () -> !isDateRequested());
+    Thread.sleep(CLOCK_QUERY_TIME);
+
+    Files.delete(file);
+
+    waitUntil("the time is unconfirmed again", this::isDateRequested);
+    Thread.sleep(CLOCK_QUERY_TIME);
+    writeConfirmation(1, getSteppedTime().toString());
+    Thread.sleep(CLOCK_QUERY_TIME.multipliedBy(2));
+    assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
+  }
+
+  @Test
   void aReferenceOfAnotherBootIsIgnored() throws Exception {
     failServers();
-    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
-      Path file = getReferenceFile(member);
-      Files.writeString(
-          file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
-    }
+    simulateReboot();
     startServers();
 
     waitUntilStepIsInLog();
@@ -92,6 +149,7 @@ class ClockReferenceTest {
   @Test
   void onlyAConfirmedDateResumesTheLogAfterAMonth() throws Exception {
     closeServers();
+    simulateReboot();
     clockStepMs.set(Duration.ofDays(30).toMillis());
     startServers();
     for (ReplicaServer server : servers) {
@@ -111,6 +169,7 @@ class ClockReferenceTest {
   @Test
   void aDeletedDateConfirmsNothing() throws Exception {
     closeServers();
+    simulateReboot();
     clockStepMs.set(Duration.ofDays(30).toMillis());
     startServers();
     Path file = cluster.getConfig(0).dataDirectory().resolve(ConfirmedDateFile.NAME);
@@ -127,6 +186,32 @@ class ClockReferenceTest {
         LocalDate.now(ZoneOffset.UTC).plusDays(30).toString());
     Thread.sleep(CLOCK_QUERY_TIME.multipliedBy(2));
     assertThat(getLogTimeMs()).isLessThan(System.currentTimeMillis() + clockStepMs.get() / 2);
+  }
+
+  private void assertStepStaysUnconfirmed() throws InterruptedException {
+    Thread.sleep(CLOCK_QUERY_TIME);
+    assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
+    for (ReplicaServer server : servers) {
+      assertThat(server.getStatus().clockFault())
+          .contains("the clock has stepped", ConfirmedDateFile.NAME);
+    }
+  }
+
+  private Instant getSteppedTime() {
+    return Instant.now().plusMillis(clockStepMs.get());
+  }
+
+  private Path writeConfirmation(int member, String content) throws IOException {
+    return Files.writeString(
+        cluster.getConfig(member).dataDirectory().resolve(ConfirmedDateFile.NAME), content);
+  }
+
+  private void simulateReboot() throws IOException {
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Path file = getReferenceFile(member);
+      Files.writeString(
+          file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
+    }
   }
 
   private boolean isDateRequested() {

@@ -43,6 +43,9 @@ public final class ClockMonitor {
 
   private @Nullable LocalDate confirmedDate;
 
+  /** The operator's reading, until the clock differs from it or a block agrees with the clock. */
+  private @Nullable Reading confirmedReading;
+
   /** A reading that a committed block has agreed with, or null if there is none. */
   private @Nullable Reading reference;
 
@@ -70,6 +73,9 @@ public final class ClockMonitor {
   /** Sets the host's monotonic time, after the {@link StepClock} has been set. */
   public void setMonotonicMs(long monotonicMs) {
     this.monotonicMs = monotonicMs;
+    if (!matchesOffset(confirmedReading)) {
+      confirmedReading = null;
+    }
     // Several small steps may leave the reference without any of them being a step by itself.
     if (!matchesOffset(stepStart) || (wasClockTrusted && !isClockTrusted())) {
       stepStart = createReading();
@@ -95,11 +101,27 @@ public final class ClockMonitor {
   }
 
   /**
-   * Takes the operator's statement of today's date, or null if there is none. It has no effect on
-   * any other day.
+   * Replaces the operator's statement by today's date, or withdraws it if {@code date} is null. A
+   * date confirms an outage on that day, and is too coarse to confirm a step.
    */
   public void confirmDate(@Nullable LocalDate date) {
     confirmedDate = date;
+    confirmedReading = null;
+  }
+
+  /**
+   * Replaces the operator's statement by the current Unix time, which confirms the present step or
+   * outage, and no later one.
+   *
+   * @return false if {@code timeMs} is over {@link #MAX_DRIFT_MS} from the clock, and so is ignored
+   */
+  public boolean confirmTime(long timeMs) {
+    confirmedDate = null;
+    confirmedReading =
+        isWithinDrift(timeMs, clock.getWallClockMs())
+            ? new Reading(monotonicMs, timeMs - monotonicMs)
+            : null;
+    return confirmedReading != null;
   }
 
   public long getMonotonicMs() {
@@ -112,6 +134,7 @@ public final class ClockMonitor {
   public boolean isClockTrusted() {
     return (reference == null && !isOutageUnconfirmed())
         || isStepConfirmed
+        || matchesOffset(confirmedReading)
         || matchesOffset(reference)
         || matchesOffset(previousReference);
   }
@@ -131,6 +154,7 @@ public final class ClockMonitor {
       reference = createReading();
       isStepConfirmed = false;
     }
+    confirmedReading = null;
   }
 
   public void onQuery(int sender, PeerMessage.ClockQuery query) {
@@ -169,7 +193,7 @@ public final class ClockMonitor {
               toDate(clock.getWallClockMs()), MAX_UNCONFIRMED_OUTAGE.toDays(), toDate(logTimeMs));
     }
     if (!isClockTrusted()) {
-      return "the clock has stepped by %d s, which no block and too few peers confirm: correct it, or restart the replica if it is correct"
+      return "the clock has stepped by %d s, which no block and too few peers confirm: correct it, or if it is correct, write the current time from another clock as YYYY-MM-DDThh:mmZ to the file confirmed-date in the data directory while the replica runs"
           .formatted(Math.round(getStepMs() / 1000.0));
     }
     return peerClocks.isClockContradicted(epoch)

@@ -6,6 +6,7 @@ import static org.zinnia.tierlog.cli.CommandResult.runCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
@@ -21,6 +22,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.server.runtime.BootClock;
 
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class LabUpgradeTest {
@@ -63,6 +65,28 @@ class LabUpgradeTest {
             "submit --lab %s --member 0 --from 0:0 --to 1:0 --amount 5 --wait-outcome --receipts %s",
             directory, directory.resolve("receipts"))
         .assertSuccess();
+  }
+
+  /** Bugs 1370 and 1144. The reference is that of a host whose clock has since gained a day. */
+  @Test
+  void labUpConfirmsTheClockWithoutAReplicaLog() throws IOException {
+    LabDirectory lab =
+        LabCreator.createLab(directory, LabOptions.createLocal(4, 1, NetworkProfile.LOCAL));
+    runCommand("lab up --dir %s", directory).assertSuccess();
+    runCommand("lab down --dir %s", directory).assertSuccess();
+    String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    long offsetMs =
+        System.currentTimeMillis() - BootClock.getTimeMs() - Duration.ofDays(1).toMillis();
+    for (int member = 0; member < 4; member++) {
+      Path dataDirectory = lab.getReplica(member).findDataDirectory();
+      Files.delete(lab.getReplica(member).getLogFile());
+      Files.deleteIfExists(dataDirectory.resolve("confirmed-date"));
+      Files.writeString(dataDirectory.resolve("clock-reference"), bootId + " " + offsetMs + "\n");
+    }
+
+    runCommand("lab up --dir %s", directory).assertSuccess();
+
+    assertThat(lab.getReplica(0).findDataDirectory().resolve("confirmed-date")).exists();
   }
 
   private static Member removeEncryptionKey(Member member) {

@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
+import org.zinnia.tierlog.server.ClockReferenceFile;
 import org.zinnia.tierlog.server.ConfirmedDateFile;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
@@ -56,16 +57,17 @@ public final class ReplicaProvisioner {
   }
 
   /**
-   * Confirms today's date to a replica that has run before, so that a lab of any age resumes. An
-   * emptied disk stays empty.
+   * Makes the next start trust this host's clock, so that a lab resumes at any age, and after its
+   * virtual machine was paused. An emptied disk stays empty.
    */
   static void confirmDate(ReplicaDirectory replica) throws IOException {
     Path dataDirectory = replica.findDataDirectory();
-    if (Files.exists(replica.getLogFile()) && Files.isDirectory(dataDirectory)) {
+    if (Files.isDirectory(dataDirectory)) {
       try (Stream<Path> files = Files.list(dataDirectory)) {
         if (files.findAny().isPresent()) {
           Files.writeString(
               dataDirectory.resolve(ConfirmedDateFile.NAME), LocalDate.now(ZoneOffset.UTC) + "\n");
+          Files.deleteIfExists(dataDirectory.resolve(ClockReferenceFile.NAME));
         }
       }
     }

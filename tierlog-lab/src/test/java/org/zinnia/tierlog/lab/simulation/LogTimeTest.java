@@ -259,7 +259,7 @@ class LogTimeTest {
     SimulatedClient client = addClient(leader);
     runFor(5000);
     assertThat(client.getSavedCount()).isZero();
-    assertThat(leader.getStatus().clockFault()).contains("restart the replica if it is correct");
+    assertThat(leader.getStatus().clockFault()).contains("the clock has stepped", "confirmed-date");
 
     followers.subList(0, 2).forEach(LogTimeTest::restartProcess);
     new ProgressResumes(cluster).measureRecoveryMs();
@@ -267,6 +267,70 @@ class LogTimeTest {
 
     assertThat(getTrueTimeMs() + pauseMs - findFirstOrderingBlock().timestampMs())
         .isLessThan(MAX_DRIFT_MS);
+  }
+
+  /** Bug 114. The first statement is older than the allowed drift when the second is made. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 60})
+  void afterAHiddenPauseMoreThanFConfirmedTimesResumeTheLog(int pauseMinutes) {
+    long pauseMs = pauseMinutes * MINUTE_MS;
+    setAllSkewsMs(pauseMs);
+    SimulatedClient client = addClient(leader);
+    followers.get(0).confirmTime(pauseMs - 59_000);
+    runFor(3 * MINUTE_MS);
+    assertThat(client.getSavedCount()).isZero();
+
+    followers.get(1).confirmTime(pauseMs);
+
+    assertProgressAtSkewMs(pauseMs);
+    assertThat(getTrueTimeMs() + pauseMs - findFirstOrderingBlock().timestampMs())
+        .isLessThan(MAX_DRIFT_MS);
+  }
+
+  /** Bug 1144. A local time with the suffix Z, and later a clock that is set to local time. */
+  @Test
+  void anIgnoredTimeDoesNotConfirmALaterStep() {
+    setAllSkewsMs(10 * MINUTE_MS);
+    machines.forEach(machine -> machine.confirmTime(HOUR_MS));
+    runFor(5000);
+
+    assertStepIsUnconfirmed(HOUR_MS);
+  }
+
+  /** Bug 1144. */
+  @Test
+  void aConfirmedTimeEndsWithItsStep() {
+    setAllSkewsMs(HOUR_MS);
+    leader.confirmTime(HOUR_MS);
+    runFor(5000);
+    setAllSkewsMs(0);
+    runFor(5000);
+    setAllSkewsMs(HOUR_MS);
+    followers.getFirst().confirmTime(HOUR_MS);
+
+    assertStepIsUnconfirmed(HOUR_MS);
+  }
+
+  /** Bug 1144. */
+  @Test
+  void aTimeThatIsStatedWhileTheLogCommitsDoesNotWidenTheDrift() {
+    machines.forEach(machine -> machine.confirmTime(110_000));
+    runFor(5000);
+
+    assertStepIsUnconfirmed(220_000);
+  }
+
+  @Test
+  void aConfirmedTimeAlsoEndsALongOutage() {
+    bootAllWithSkewMs(30 * DAY_MS);
+    SimulatedClient client = addClient(leader);
+    machines.forEach(machine -> machine.confirmTime(30 * DAY_MS - HOUR_MS));
+    runFor(20_000);
+    assertThat(client.getSavedCount()).isZero();
+
+    followers.subList(0, 2).forEach(machine -> machine.confirmTime(30 * DAY_MS));
+
+    assertProgressAtSkewMs(30 * DAY_MS);
   }
 
   @ParameterizedTest
@@ -305,6 +369,16 @@ class LogTimeTest {
     runFor(2000);
 
     assertThat(leader.getStatus().caughtUpAtMs() - caughtUpAtMs).isBetween(1000L, 3000L);
+  }
+
+  private void assertStepIsUnconfirmed(long skewMs) {
+    setAllSkewsMs(skewMs);
+    addClient(leader);
+    runFor(20_000);
+    assertThat(getLogTimeOffsetMs()).isNegative();
+
+    setAllSkewsMs(0);
+    assertProgressAtTrueTime();
   }
 
   private void bootAllWithSkewMs(long skewMs) {

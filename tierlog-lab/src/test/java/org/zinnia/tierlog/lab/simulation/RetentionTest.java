@@ -367,6 +367,28 @@ class RetentionTest {
     assertThat(run.getMachine(0).getLog().getHorizonHeight()).isLessThan(50);
   }
 
+  /** Bug 1144. The processes run for several periods, so only the log's time holds the horizon. */
+  @Test
+  void anUnconfirmedDateAYearAheadDeletesNothing() {
+    run.commitBlocks(100);
+    List<Machine> machines = run.cluster.getMachines();
+    for (Machine machine : machines) {
+      machine.killProcess();
+      machine.setClockSkewMs(Duration.ofDays(365).toMillis());
+    }
+    machines.forEach(Machine::startProcess);
+
+    run.cluster.getScheduler().runFor(4 * RETENTION_S * 1000);
+
+    for (Machine machine : machines) {
+      assertThat(machine.getLog().getHorizonHeight()).isZero();
+      assertThat(machine.getLog().readBlock(1).getCheckpoint().height()).isOne();
+      assertThat(machine.getStatus().clockFault()).contains("confirmed-date");
+    }
+    machines.forEach(machine -> machine.setClockSkewMs(0));
+    waitUntilHorizonMoves(0);
+  }
+
   @Test
   void everyDiskCanBeReplacedInTurnWithoutLosingRetainedHistory() {
     waitUntilHorizonMoves(0);

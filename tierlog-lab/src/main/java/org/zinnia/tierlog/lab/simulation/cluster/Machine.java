@@ -138,6 +138,14 @@ public final class Machine {
     }
   }
 
+  /** Has the operator state a current time that is {@code skewMs} ahead of the simulation's. */
+  public void confirmTime(long skewMs) {
+    long timeMs = START_UNIX_TIME_MS + cluster.getScheduler().getNowMs() + skewMs;
+    if (process != null) {
+      process.callReplica(replica -> replica.getClockMonitor().confirmTime(timeMs));
+    }
+  }
+
   private static void submitMemberRecord(Replica replica, int member, MemberRecord.Action action) {
     long logTimeMs = replica.getStatus().checkpoint().timestampMs();
     var _ =
