@@ -9,6 +9,6 @@ In a healthy cluster, another bank's new observer could not start.
 
 **Fix.** All three places that open a channel take `Address.toGrpcTarget`, which states the scheme and passes only the parsed host. Such a name is now looked up like any other. Catching the exception at each call was not chosen: there are seven, and a real host of that name would stay unreachable.
 
-**Test.** `BoundaryFetcherTest.opensAChannelToEveryUriHost` failed before for those three hosts.
+**Test.** `BoundaryFetcherTest.opensAChannelToEveryUriHost` failed before for those three hosts. The tester's script then resumed the log.
 
 **Cost.** None expected; not measured.

@@ -133,6 +133,8 @@ public final class LogFollower implements AutoCloseable {
   private void cancelCall() {
     if (call != null) {
       call.grpcCall.cancel("the follower has moved or closed", null);
+      // On a closed connection, gRPC releases the buffers of unread pages only by delivering them.
+      call.grpcCall.request(Integer.MAX_VALUE);
       call = null;
     }
   }
