@@ -66,13 +66,6 @@ public record EngineConfig(
    * round trips: one for a late validator's report, and one for the call that passes it on.
    */
   int getRollCallGraceMs() {
-    return getRollCallResendMs()
-        + (isTopLayer()
-            ? baseTimeoutMs() * 3 / 2 * Math.max(0, 50 - validators.getSize()) / 46
-            : 0);
-  }
-
-  int getRollCallResendMs() {
     return baseTimeoutMs() / 2 + getFanOutMs();
   }
 

@@ -127,9 +127,9 @@ final class RollCallAggregator {
         && nextCall.restartIfExpired((long) config.roundTripMs() + config.getFanOutMs())) {
       call = new Call(requests.values().stream().map(Request::nonce).toList(), progress.get());
       hasNewRequest = false;
-      nextResend.restart(config.getRollCallResendMs());
+      nextResend.restart(config.getRollCallGraceMs());
       peers.broadcast(call.message);
-    } else if (current != null && nextResend.restartIfExpired(config.getRollCallResendMs())) {
+    } else if (current != null && nextResend.restartIfExpired(config.getRollCallGraceMs())) {
       peers.multicast(member -> !current.answers.hasShare(member), current.message);
     }
   }
