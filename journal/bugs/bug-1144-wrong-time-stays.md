@@ -50,7 +50,7 @@ The next section closes that case.
 | The replica deletes the file | Nobody could withdraw a mistake: [bug 1352](bug-1352-deleted-date-stays-confirmed.md) |
 
 **Tests.** `ClockReferenceTest.anOrderlyRestartDoesNotConfirmAStep` failed before. The four tests after it, and five in `LogTimeTest` from `afterAHiddenPauseMoreThanFConfirmedTimesResumeTheLog` on, cover the file.
-`RetentionTest.anUnconfirmedDateAYearAheadDeletesNothing` covers the wait for a date; it found no fault. Four real replicas ran under libfaketime, once each:
+`RetentionTest.anUnconfirmedDateAYearAheadDeletesNothing` covers the wait for a date; it found no fault, and fails without the limit of 14 days. Three cases of `LogTimeTest` fail if a stated time is never dropped. Four real replicas ran under libfaketime, once each:
 
 | Case | Result |
 |---|---|

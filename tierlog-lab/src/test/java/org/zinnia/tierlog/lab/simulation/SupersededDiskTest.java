@@ -251,6 +251,20 @@ class SupersededDiskTest {
     assertEveryLogHas(committed);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1177: a grace that covers a second makes more recoveries take over 5 s",
+      withExceptions = IllegalStateException.class)
+  void rolledBackMachinesKeepTheBlocksOfOneThatStartsOneSecondLate() {
+    Proposal committed = rollBackMachines(4, 2);
+
+    cluster.getMachines().subList(1, 4).forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().getFirst().startProcess();
+
+    assertEveryLogHas(committed);
+  }
+
   /** Bugs 2 and 133: one intact replica is in every quorum, whichever the others are. */
   @ParameterizedTest(name = "memberCount={0}")
   @ValueSource(ints = {4, 6, 7})
