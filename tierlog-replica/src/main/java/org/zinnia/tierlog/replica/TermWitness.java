@@ -63,12 +63,16 @@ final class TermWitness {
                 && plan.term() <= epochs.getLatestTerm()));
   }
 
-  /** Returns the plan that covers this process of {@code member}, unless its term has begun. */
+  /**
+   * Returns the plan that this process of {@code member} follows, unless its term has begun. An
+   * intact disk that has returned after the draft follows a plan that gives up no height.
+   */
   @Nullable RecoveryPlan findPendingPlan(int member) {
     return plan != null
             && plan.term() > epochs.getLatestTerm()
             && isLogComplete()
-            && plan.coversProcess(member, trust.getProcessNonce(), trust.isIntact())
+            && (plan.coversProcess(member, trust.getProcessNonce(), trust.isIntact())
+                || (trust.isIntact() && plan.consent().maxDiscardedHeight() == 0))
         ? plan
         : null;
   }
