@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -28,6 +29,11 @@ final class DeferredExit {
   private final Set<Integer> releasingPeers = new HashSet<>();
   private @Nullable DiscardedLogException cause;
 
+  /** The latest known term when {@link #cause} was found. */
+  private long causeTerm;
+
+  private long queryCount;
+
   DeferredExit(StepClock clock, EpochChain epochs, Outbox outbox) {
     this.epochs = epochs;
     this.outbox = outbox;
@@ -41,13 +47,28 @@ final class DeferredExit {
 
   void deferFailure(DiscardedLogException failure) {
     cause = failure;
+    causeTerm = epochs.getLatestTerm();
     LOGGER.log(
         System.Logger.Level.WARNING,
         "a recovery plan has discarded this replica's last blocks; it exits once its peers have copied its history. Keep its data directory until then");
   }
 
+  /** Cancels the exit if a later plan has given up the term that discarded the blocks. */
+  void cancelIfTermGivenUp() {
+    if (isPending() && epochs.getLatestTerm() < causeTerm) {
+      cause = null;
+      releasingPeers.clear();
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "a later recovery plan has given up term " + causeTerm + ", so this replica resumes");
+    }
+  }
+
   void onNotice(int sender, PeerMessage.ReleaseNotice notice) {
-    if (isPending() && notice.term() == epochs.getLatestTerm()) {
+    int self = outbox.getLatestSelf();
+    if (isPending()
+        && notice.term() == epochs.getLatestTerm()
+        && (!NodeIds.isStandby(self) || sender == NodeIds.getOwner(self))) {
       releasingPeers.add(sender);
     }
   }
@@ -69,8 +90,12 @@ final class DeferredExit {
       throw cause;
     }
     if (nextQuery.restartIfExpired(epoch.getParameters().blockTimeoutMs())) {
+      // A standby also asks the other voters in turn, so that a later plan's PlanSources find it.
+      List<Integer> members = epoch.getValidators().getMembers();
+      int nextMember = members.get((int) (queryCount++ % members.size()));
       outbox.multicast(
-          voters.stream()
+          Stream.concat(voters.stream(), Stream.of(nextMember))
+              .distinct()
               .filter(voter -> voter != self && !releasingPeers.contains(voter))
               .toList(),
           new PeerMessage.ReleaseQuery(epoch.getTerm().number()));

@@ -53,6 +53,11 @@ final class PlanSources {
         addSource(envelope.sender(), request.minHeight() > pending.getHeight());
         yield false;
       }
+      // An earlier plan has halted this standby. The pending one may resume from its blocks.
+      case PeerMessage.ReleaseQuery query -> {
+        addSource(envelope.sender(), query.term() < pending.term());
+        yield false;
+      }
       case PeerMessage.BlockResponse _, PeerMessage.PulledChunk _, PeerMessage.BatchResponseEnd _ ->
           sources.contains(envelope.sender());
       case PeerMessage.BatchDelivery batch -> batch.pulled() && sources.contains(envelope.sender());

@@ -454,6 +454,7 @@ public final class Replica {
 
   /** Runs a search for discarded blocks. Only a source of a voter's backfill delays its exit. */
   private void runLogCheck(Runnable check) {
+    deferredExit.cancelIfTermGivenUp();
     if (deferredExit.isPending()) {
       return;
     }
@@ -518,6 +519,10 @@ public final class Replica {
       followLatestEpoch();
       runLogCheck(terms.getOwnLogCheck()::poll);
       deferredExit.poll();
+      if (deferredExit.isPending()) {
+        // A later plan may have kept the blocks.
+        terms.getExchange().poll();
+      }
       if (isHalted()) {
         // Peers that have not reached the boundary may still need it from here.
         sync.pollServers();
@@ -909,7 +914,13 @@ public final class Replica {
     if ((isRestoringTip || deferredExit.isPending())
         && !(envelope.message() instanceof PeerMessage.Sync
             || envelope.message() instanceof PeerMessage.DiskCheck)) {
-      if (isRestoringTip && envelope.message() instanceof PeerMessage.Scoped message) {
+      // Voters pull from a standby only under a plan, which may resume from its last block.
+      boolean isPlanPull =
+          !identity.isVoter()
+              && (envelope.message() instanceof PeerMessage.BlockRequest
+                  || envelope.message() instanceof PeerMessage.BatchRequest);
+      if ((isRestoringTip || isPlanPull)
+          && envelope.message() instanceof PeerMessage.Scoped message) {
         sync.getServer().serveIntactPrefix(envelope.sender(), message);
       }
       return;

@@ -222,6 +222,12 @@ final class TermExchange {
   }
 
   private void updateIndex() {
+    if (indexedTerm != epochs.getLatestTerm()) {
+      // A plan may have given up the boundary that started the indexed term.
+      indexedTerm = 0;
+      firstResumedEpoch = Limits.MAX_COUNTER;
+      lastResumedEpoch = -1;
+    }
     for (long number = lastResumedEpoch + 1; indexedTerm < epochs.getLatestTerm(); number++) {
       long nextTerm = epochs.getEpoch(number + 1).getTerm().number();
       if (nextTerm > indexedTerm) {

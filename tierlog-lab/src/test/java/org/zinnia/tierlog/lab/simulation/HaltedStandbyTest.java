@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.replica.ReplicaLifecycle;
 
 /** Bug 1353: a plan has discarded a standby's last blocks, and its voter is down. */
 class HaltedStandbyTest {
@@ -45,16 +46,20 @@ class HaltedStandbyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1353: the plan resumes from a block that the halted standby does not supply",
-      withExceptions = AssertionError.class)
   void aSecondPlanResumesBesideTheHaltedStandby() {
     cluster.getSite(STANDBY).startProcess();
     cluster.getScheduler().runFor(20_000);
+    Machine standby = cluster.getSite(STANDBY);
+    assertThat(standby.getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.HALTED);
+    long height = standby.getLog().getCommittedHeight();
+    ProposalRef last = standby.getLog().readBlock(height).proposal().getRef();
     List<Machine> voters = Fixtures.getMachines(cluster, 0, 2, 3);
     restoreBackups(voters);
 
     assertThat(runPlan(voters)).isTrue();
+    assertThat(voters)
+        .allMatch(voter -> voter.getLog().readBlock(height).proposal().getRef().equals(last));
+    assertThat(standby.getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.LEARNER);
   }
 
   private void restoreBackups(List<Machine> voters) {

@@ -92,12 +92,16 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
   }
 
   long sendBlocks(int peer, BlockRequest request) {
-    return sendBlocks(peer, request, null);
+    return sendBlocks(peer, request, null, /* includesDiscarded= */ false);
   }
 
   /** Sends no block above the one that {@code lastCommit} commits. */
-  long sendBlocks(int peer, BlockRequest request, @Nullable QuorumCertificate lastCommit) {
-    Blocks answer = readBlocks(request.blockHeight(), lastCommit);
+  long sendBlocks(
+      int peer,
+      BlockRequest request,
+      @Nullable QuorumCertificate lastCommit,
+      boolean includesDiscarded) {
+    Blocks answer = readBlocks(request.blockHeight(), lastCommit, includesDiscarded);
     boolean isUsable =
         answer.certificate() != null
             && answer.blocks().stream()
@@ -142,13 +146,13 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
   }
 
   long sendBackfillBlocks(int peer, long height) {
-    Blocks answer = readBlocks(height, null);
+    Blocks answer = readBlocks(height, null, /* includesDiscarded= */ false);
     network.send(peer, new PeerMessage.Sync(answer));
     return computeCost(answer.blocks());
   }
 
   long sendFollowedBlocks(int peer, long height, TipCertificates tips) {
-    Blocks answer = readBlocks(height, null);
+    Blocks answer = readBlocks(height, null, /* includesDiscarded= */ false);
     QuorumCertificate tip =
         answer.blocks().isEmpty() ? null : tips.findCertificate(answer.blocks().getLast().getRef());
     network.send(peer, new PeerMessage.Sync(new SyncMessage.FollowResponse(answer, tip)));
@@ -262,7 +266,8 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
    * Reads blocks of one epoch above {@code baseHeight}, ending with one that has a certificate if
    * any has.
    */
-  private Blocks readBlocks(long baseHeight, @Nullable QuorumCertificate lastCommit) {
+  private Blocks readBlocks(
+      long baseHeight, @Nullable QuorumCertificate lastCommit, boolean includesDiscarded) {
     List<Proposal> blocks = new ArrayList<>();
     int answerCount = 0;
     long byteCount = 0;
@@ -275,8 +280,10 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
               : store.getSalvage().findBlock(height);
       // A peer ignores a whole answer that has a discarded block.
       if (block == null
-          || epochs.isDiscarded(
-              block.proposal().getEngine().epoch(), new Rank(block.proposal().getView(), height))) {
+          || (!includesDiscarded
+              && epochs.isDiscarded(
+                  block.proposal().getEngine().epoch(),
+                  new Rank(block.proposal().getView(), height)))) {
         break;
       }
       int start = blocks.size();

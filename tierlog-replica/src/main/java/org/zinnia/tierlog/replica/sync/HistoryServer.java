@@ -209,8 +209,9 @@ public final class HistoryServer {
 
   /** Answers a request of the log's last epoch, with nothing above {@link #findPlanBase}. */
   public void servePrefixBlocks(int peer, BlockRequest request) {
+    boolean isStandby = NodeIds.isStandby(self.getAsInt());
     getQueue(peer, request.blockHeight())
-        .addRead(peer, () -> prefixReader.sendBlocks(peer, request));
+        .addRead(peer, () -> prefixReader.sendBlocks(peer, request, isStandby));
   }
 
   /** Returns {@link IntactPrefixReader#findPlanBase}. */

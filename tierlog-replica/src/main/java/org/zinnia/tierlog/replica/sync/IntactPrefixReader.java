@@ -11,7 +11,9 @@ import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -72,13 +74,19 @@ public record IntactPrefixReader(
     return SCAN_COST_BYTES;
   }
 
-  long sendBlocks(int peer, BlockRequest request) {
+  /**
+   * A standby includes blocks that a recovery plan has discarded if the request's target is one of
+   * them. The peer then follows a later plan, which resumes from those blocks.
+   */
+  long sendBlocks(int peer, BlockRequest request, boolean isStandby) {
     QuorumCertificate commit = findLastCommit(request.engine());
     if (commit == null) {
       return SCAN_COST_BYTES;
     }
     if (request.blockHeight() < commit.getCommitted().height()) {
-      return SCAN_COST_BYTES + reader.sendBlocks(peer, request, commit);
+      return SCAN_COST_BYTES
+          + reader.sendBlocks(
+              peer, request, commit, isStandby && isDiscardedOwnBlock(request.target()));
     }
     return SCAN_COST_BYTES
         + reader.sendHeldBlocks(
@@ -87,6 +95,20 @@ public record IntactPrefixReader(
             LongStream.rangeClosed(request.blockHeight() + 1, commit.getProposal().height())
                 .mapToObj(height -> store.readBlock(height).proposal())
                 .toList());
+  }
+
+  private boolean isDiscardedOwnBlock(ProposalRef target) {
+    CommittedBlock block =
+        epochs.getLatestTerm() > 0
+                && target.height() > store.getHorizonHeight()
+                && target.height() <= findEndHeight()
+            ? findIntactBlock(target.height())
+            : null;
+    return block != null
+        && block.proposal().getRef().equals(target)
+        && epochs.isDiscarded(
+            block.proposal().getEngine().epoch(),
+            new Rank(block.proposal().getView(), target.height()));
   }
 
   private @Nullable QuorumCertificate findLastCommit(EngineId engine) {
