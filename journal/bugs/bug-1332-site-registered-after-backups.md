@@ -8,6 +8,6 @@
 
 **Fix.** `propose` tries each distinct node id, address and certificate that the discarded epochs list for the site, the latest first.
 
-**Test.** None in the suite: the simulator reads reports without tokens, and the commands' test cluster has no secondary sites. The tester's script failed in two of two runs before the fix, and held in one run with it.
+**Test.** `SwitchedSitePlanTest.aPlanThatCarriesTheSwitchNamesTheSecondarySite` fails without this fix and that of [bug 1360](bug-1360-site-refuses-token-after-lost-switch.md), which covers the node id too. The tester's script failed in two of two runs before the fix, and held in one run with it.
 
 **Cost.** A site that hangs costs `propose` one timeout for each entry.

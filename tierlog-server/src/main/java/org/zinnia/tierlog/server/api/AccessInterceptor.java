@@ -96,7 +96,7 @@ final class AccessInterceptor implements ServerInterceptor {
     int ownMember = epochs.getLatestEpoch().getConfiguration().getNodeId(siteId);
     Caller caller;
     try {
-      caller = authenticateCaller(headers, ownMember);
+      caller = authenticateCaller(headers, ownMember, isMethod(method, LogGrpc.getRecoverMethod()));
       IntConsumer listener = call.getAttributes().get(LogService.CALLER_LISTENER);
       if (listener != null) {
         listener.accept(caller.member());
@@ -180,7 +180,11 @@ final class AccessInterceptor implements ServerInterceptor {
 
   private record Caller(int member, BooleanSupplier isAuthorized) {}
 
-  private Caller authenticateCaller(Metadata headers, int ownMember) {
+  /**
+   * {@code acceptsOtherSite} admits a token for the other site of this replica's member. A site
+   * that has lost its disk may not know of the switch that has exchanged their ids.
+   */
+  private Caller authenticateCaller(Metadata headers, int ownMember, boolean acceptsOtherSite) {
     byte[] encoding = headers.get(ClientToken.METADATA_KEY);
     if (encoding == null) {
       throw new InvalidProofException(
@@ -188,7 +192,13 @@ final class AccessInterceptor implements ServerInterceptor {
     }
     ClientToken token = Decoder.decodeAll(Bytes.wrap(encoding), ClientToken::decode);
     Epoch epoch = epochs.getLatestEpoch();
-    token.verify(epoch, ownMember, System.currentTimeMillis());
+    boolean isForOtherSite =
+        acceptsOtherSite
+            && (NodeIds.isStandby(ownMember)
+                ? token.replica() == NodeIds.getOwner(ownMember)
+                : !NodeIds.isObserver(ownMember)
+                    && token.replica() == NodeIds.getStandbyId(ownMember));
+    token.verify(epoch, isForOtherSite ? token.replica() : ownMember, System.currentTimeMillis());
     Bytes key = findKey(epoch, token);
     return new Caller(
         token.member(), () -> Objects.equals(key, findKey(epochs.getLatestEpoch(), token)));

@@ -194,6 +194,8 @@ public final class Transport implements Network {
       askedPeers.addAll(members);
       // The answer needs a bulk connection, which its sender does not dial.
       members.forEach(member -> openLink(member, TrafficClass.BULK));
+      // Nor does a voter dial the control connection for its pulls under a recovery plan.
+      members.forEach(member -> openLink(member, TrafficClass.CONTROL));
     }
     Frame frame = Frame.encodeMessage(message);
     if (frame.length() > Frame.PREFIX_BYTES + Limits.MAX_MESSAGE_BYTES) {

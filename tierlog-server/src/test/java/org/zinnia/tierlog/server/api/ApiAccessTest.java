@@ -5,6 +5,7 @@ import static org.zinnia.tierlog.server.api.ApiFixture.CLIENT;
 import static org.zinnia.tierlog.server.api.ApiFixture.assertFailsWith;
 import static org.zinnia.tierlog.server.api.ApiFixture.createToken;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Status.Code;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.zinnia.tierlog.protocol.Limits;
@@ -24,6 +26,7 @@ import org.zinnia.tierlog.protocol.api.GetStatusResponse;
 import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
+import org.zinnia.tierlog.protocol.api.RecoverRequest;
 import org.zinnia.tierlog.protocol.api.SubmitGovernanceRequest;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -79,6 +82,29 @@ class ApiAccessTest {
                   Code.UNAUTHENTICATED,
                   cause,
                   () -> ApiFixture.attachToken(stub, token).readRange(RANGE)));
+    }
+  }
+
+  /** Bug 1360. */
+  @Test
+  void onlyRecoverAcceptsATokenForTheOtherSiteOfTheSameMember() throws IOException {
+    // A call that is admitted fails on the plan.
+    RecoverRequest malformed =
+        RecoverRequest.newBuilder().setCertificate(ByteString.copyFrom(new byte[1])).build();
+    try (ApiFixture api = new ApiFixture(ApiLimits.DEFAULT)) {
+      IntFunction<LogGrpc.LogBlockingStub> stubs =
+          replica ->
+              ApiFixture.attachToken(
+                  LogGrpc.newBlockingStub(api.channel),
+                  createToken(CLIENT, replica, Long.MAX_VALUE).toBytes());
+
+      assertFailsWith(
+          Code.INVALID_ARGUMENT, "malformed", () -> stubs.apply(1000).recover(malformed));
+      assertThat(getStatusCode(stubs.apply(1000))).isEqualTo(Code.UNAUTHENTICATED);
+      for (int replica : List.of(1, 1001, 2000)) {
+        assertFailsWith(
+            Code.UNAUTHENTICATED, "is for replica", () -> stubs.apply(replica).recover(malformed));
+      }
     }
   }
 
