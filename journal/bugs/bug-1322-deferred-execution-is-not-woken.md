@@ -6,6 +6,6 @@ Fixed; never released. An independent model tester found it in the [fix of bug 1
 
 **Fix.** The protocol thread requests execution whenever it replaces the status of a syncing replica.
 
-**Tests.** `restart_at_bare_quorum_halts_jar.py` had no stall in 50 trials, and the longest took 1.5 s. There is no unit test.
+**Tests.** `restart_at_bare_quorum_halts_jar.py` had no stall in 50 trials, and the longest took 1.5 s. `DeferredExecutionTest` isolates a replica at the moment when it becomes a voter, and fails without the fix.
 
 **Cost.** One request for each status while a replica syncs; not measured.

@@ -6,6 +6,6 @@ Fixed; no release has it. **Found by** an independent model tester of the fix of
 
 **Fix.** `lab up` is those operators. It writes `confirmed-date` for each replica that has run before.
 
-**Test.** `LabUpgradeTest` requires the file after a second start. No test of the suite starts an old lab.
+**Test.** `LabUpgradeTest` requires the file after a second start, and fails without the fix. No test of the suite starts an old lab.
 
 **Cost.** A lab takes its machine's date unchecked.

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -34,6 +35,7 @@ import org.zinnia.tierlog.protocol.crypto.Crypto;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
 import org.zinnia.tierlog.protocol.crypto.Signer;
+import org.zinnia.tierlog.replica.Replica;
 import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.server.config.DataDirectory;
@@ -61,6 +63,7 @@ final class GovernanceCluster implements AutoCloseable {
   private final Map<Integer, ReplicaServer> servers = new TreeMap<>();
   private final List<StateResponse> servedStates = new CopyOnWriteArrayList<>();
   private volatile Predicate<PeerMessage> messageFilter = _ -> true;
+  private volatile Consumer<Replica> pollListener = _ -> {};
   private volatile int isolatedMember = -1;
   private volatile long clockOffsetMs;
   private volatile int hidingMember = -1;
@@ -161,6 +164,13 @@ final class GovernanceCluster implements AutoCloseable {
           }
 
           @Override
+          public long pollReplica(Replica replica, long nowMs, long wallClockMs) {
+            long deadlineMs = replica.poll();
+            pollListener.accept(replica);
+            return deadlineMs;
+          }
+
+          @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
             return member != isolatedMember && messageFilter.test(message.getMessage());
           }
@@ -180,6 +190,11 @@ final class GovernanceCluster implements AutoCloseable {
   /** Has every replica ignore the messages that {@code filter} rejects. */
   void setMessageFilter(Predicate<PeerMessage> filter) {
     messageFilter = filter;
+  }
+
+  /** Has {@code listener} called after each poll of any replica, on its protocol thread. */
+  void setPollListener(Consumer<Replica> listener) {
+    pollListener = listener;
   }
 
   void setClockOffsetMs(long offsetMs) {
