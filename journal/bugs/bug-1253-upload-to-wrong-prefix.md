@@ -11,3 +11,6 @@ Fixed. **Found by** an independent model tester by reading.
 **Test.** Two cases of `S3PresenceTest` failed before the fix. They use a fake S3 client, and no server was run.
 
 **Cost.** One listing before each upload while only parts have moved. Not measured.
+
+**After an upgrade.** An independent model tester ran this against SeaweedFS, and found one refusal that 0.4.0 did not give. If an archive was lost under 0.4.0, and its successor is still empty at the upgrade, the old markers make it look like a wrong prefix.
+The two have the same files, so the replica refuses the upload, and its message names the remedy: delete `archive-ID` once more. The changelog has that step.

@@ -36,7 +36,10 @@ public final class Archiver {
 
   private @Nullable Transfer transfer;
   private boolean hasSetForeignCopiesAside;
+
+  /** Since the archiver was last idle. A backup from before then needs another marker. */
   private boolean hasCreatedBranchMarker;
+
   private final Set<String> verifiedBranchMarkers = new HashSet<>();
 
   /** The files of the current horizon whose copies this process has verified. */
@@ -205,6 +208,7 @@ public final class Archiver {
       return true;
     }
     if (pending.isEmpty()) {
+      hasCreatedBranchMarker = false;
       return false;
     }
     Archive archive = disk.prepareArchive();
@@ -381,11 +385,11 @@ public final class Archiver {
     }
     FilePart part = FilePart.parseName(current.name);
     if (part != null) {
-      if (hasCreatedBranchMarker || disk.getParts().hasArchivedCopy(part)) {
+      if (hasCreatedBranchMarker) {
         // Reads use the local one, which a repair may have changed.
         current.archive.deleteFile(current.name);
       } else {
-        // Another copy of the data directory has archived it.
+        // Another copy of the data directory, such as a backup, may depend on the archived one.
         new BranchMarkers(local).createMarker();
         hasCreatedBranchMarker = true;
       }

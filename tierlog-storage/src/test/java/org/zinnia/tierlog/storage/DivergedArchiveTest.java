@@ -93,6 +93,31 @@ class DivergedArchiveTest {
     assertThatNoException().isThrownBy(openDisk(secondRestore)::retryFailedReads);
   }
 
+  /** Bug 1382. One process replaces a part twice, and a backup precedes each time. */
+  @Test
+  void aBackupRebuildsItsIndexesAfterItsOriginalHasReplacedAnArchivedPart() {
+    localSegmentCount = 1000;
+    MemoryDisk data = createFormattedDisk();
+    appendBlocks(data, 750, 0);
+    TieredDisk disk = openDisk(data);
+    Archiver archiver = new Archiver(disk, localSegmentCount, 1 << 20);
+
+    for (String content : List.of("first repair", "second repair")) {
+      MemoryDisk backup = data.copy();
+      openDisk(backup).retryFailedReads();
+      try (DiskFile part = disk.openFile("heights.index")) {
+        part.write(0, List.of(Bytes.encodeUtf8(content)));
+        part.sync();
+      }
+      while (archiver.runStep()) {}
+
+      assertThat(data.hasFile("heights.index")).isFalse();
+      assertThatNoException().isThrownBy(openDisk(data)::retryFailedReads);
+      assertThatThrownBy(openDisk(backup)::retryFailedReads, "after the %s", content)
+          .isInstanceOf(DamagedStoreException.class);
+    }
+  }
+
   /** Reopens the store after damage, as the server does. */
   private SegmentStore openCheckedStore(MemoryDisk data, int maxReopenCount) {
     TieredDisk disk = openDisk(data);
