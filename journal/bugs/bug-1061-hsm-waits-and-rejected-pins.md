@@ -10,7 +10,7 @@
 or a slow HSM would bring back bug 1126. Submissions are exempt, so none is reported as failed and sent afterwards. `SlowSignerTest` shows it, for a token and for a bundle. The cost, one timer for each read, was not measured.
 The testers' three scripts still held. With one script's outage extended to 80 s, beyond the read timeout, the gateway went on and made each payment once.
 
-**What remains.** The HSM still holds the event loop. Clients with other keys on that loop get timeouts and no answers, and closing the context waits for the HSM.
+**What remains.** The HSM still holds the event loop. Clients with other keys on that loop get timeouts and no answers, and closing the context waits for the HSM (`SlowSignerTest.aHangingSignerDoesNotStopAClientWithAnotherKey`, expected to fail).
 Signing on another thread was considered twice and not built. Cancelling and signing again rely on a bundle being signed in the task that creates it. And a gateway's standby takes over because the writer's reads stall too.
 
 **Tests.** `TimedSignerTest` and `Pkcs11SignerTest`, whose new cases were run only with the fix. `HangingHsmTest` runs a command against softhsm2, and fails without `TimedSigner`. The cost, one thread for each signature of a command with an HSM, was not measured.

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 
@@ -77,25 +78,57 @@ class SlowSignerTest extends ClientTestBase {
     }
   }
 
+  /** The context has one event loop, and the reader's own key is not in the HSM. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1061: a signer that hangs holds the event loop of clients with other keys",
+      withExceptions = AssertionError.class)
+  void aHangingSignerDoesNotStopAClientWithAnotherKey() throws Exception {
+    Semaphore hsmPermit = new Semaphore(1);
+    TierlogClient writer = context.newClient(0, createHsmKey(hsmPermit), 3000).connect().join();
+    TierlogClient other =
+        context.newClient(1, FakeCluster.getKeys(1).client()).setStreams(0, 1).connect().join();
+    other.refreshFloor().join();
+
+    hsmPermit.acquire();
+    var _ = writer.submit(Bytes.encodeUtf8("text"));
+    try {
+      while (!hsmPermit.hasQueuedThreads()) {
+        Thread.sleep(1);
+      }
+
+      assertThat(
+              CompletableFuture.allOf(
+                  other.refreshFloor(), other.submit(Bytes.encodeUtf8("other")).receipt()))
+          .succeedsWithin(Duration.ofSeconds(10));
+    } finally {
+      hsmPermit.release();
+    }
+  }
+
+  /** Returns member 0's client key, which signs only while {@code hsmPermit} is available. */
+  private static Signer createHsmKey(Semaphore hsmPermit) {
+    Signer key = FakeCluster.getKeys(0).client();
+    return new Signer() {
+      @Override
+      public Bytes getPublicKey() {
+        return key.getPublicKey();
+      }
+
+      @Override
+      public Bytes sign(Bytes message) {
+        hsmPermit.acquireUninterruptibly();
+        hsmPermit.release();
+        return key.sign(message);
+      }
+    };
+  }
+
   /** Bug 1061. The context has one event loop, which both clients share. */
   @Test
   void aHangingSignatureOfABundleFailsReadsButNoSubmission() throws Exception {
-    Signer key = FakeCluster.getKeys(0).client();
     Semaphore hsmPermit = new Semaphore(1);
-    Signer hsmKey =
-        new Signer() {
-          @Override
-          public Bytes getPublicKey() {
-            return key.getPublicKey();
-          }
-
-          @Override
-          public Bytes sign(Bytes message) {
-            hsmPermit.acquireUninterruptibly();
-            hsmPermit.release();
-            return key.sign(message);
-          }
-        };
+    Signer hsmKey = createHsmKey(hsmPermit);
     TierlogClient writer = context.newClient(0, hsmKey, 3000).connect().join();
     TierlogClient reader = newClient().setStreams(0, 0).setReadTimeoutMs(3000).connect().join();
 
