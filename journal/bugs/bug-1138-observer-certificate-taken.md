@@ -10,6 +10,7 @@ It also names the intended receiver. Otherwise a connection that was dialled to 
 **Rejected on paper.** A proof of possession must be signed by the observer's TLS key and name the member. `keygen --observer` does not know the member, and `observer add` has no TLS key, so the documented procedure would change.
 
 **Tests.** `MemberRecordTest.aLiarCannotRegisterTheCertificateOfAnotherMembersObserverFirst`, which was expected to fail; `SharedCertificateTest`; two cases of `RejectionTest`. The test that a batch repeats no certificate now runs under version 4.
+The first two failed with sharing disabled. Without the checks of the hello's ids, `SharedCertificateTest` and both cases of `RejectionTest` failed.
 
 On real processes, three members registered one descriptor, and its holder caught up and served reads as the second of them.
 

@@ -14,6 +14,7 @@ Replicas apply the rule as before, under every version. A proposal that an earli
 
 **Tests.** `GovernanceCommandsTest.aProposalThatAPromotionWouldVoidIsRefusedBeforeItIsSigned`. The expected failure in `GovernanceRecordTest` demanded the first rejected option.
 Its replacement, `signersRefuseExactlyTheProposalsThatPromotionsCanVoid`, compares the refusal with the validity after every set of promotions, for 126 proposals.
+A review judged it weaker, as it checked no signed record. It now validates a quorum's record in each of those epochs, and `signersRefuseAProposalThatRotatesALearnersKeysUnlessItIsSplit` keeps the original case. All three tests failed with the fix reverted.
 
 On real processes, `propose` refused such a pair of rotations.
 

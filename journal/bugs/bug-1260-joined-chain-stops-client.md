@@ -9,4 +9,4 @@ and every download ended with an `IllegalArgumentException`.
 
 **Test.** `DiscardedBoundaryTest.aCorrectReplicaReplacesAChainThatALiarHasJoinedFromTwoLogs`. The exception ended it before the fix. It has not run on real processes.
 
-**Cost.** In such a cluster a liar can make one download verify all boundaries. Not measured.
+**Cost.** In such a cluster a liar can make one download verify all boundaries, until the client has a boundary of version 5. The fix also caused [bug 1365](bug-1365-retired-keys-continue-chain.md). Not measured.

@@ -2,7 +2,7 @@
 
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
-import { type Epoch, findCommittee, readNextEpoch } from "./cluster.js";
+import { type Epoch, findCommittee, getVoteContext, readNextEpoch } from "./cluster.js";
 import { check, type Decoder, encodeTag, hashInDomain } from "./encoding.js";
 
 const FIRST_VERSION_WITH_LOCK_REPLIES = 4;
@@ -43,8 +43,8 @@ export const readSavedCheckpoint = (decoder: Decoder) => ({
   replies: decoder.readList(() => ({ id: decoder.readInt32(), signature: decoder.readFixed(64) })),
 });
 
-const createMessage = (domain: string, epoch: Epoch, content: Buffer) =>
-  Buffer.concat([encodeTag(domain), epoch.clusterId, content]);
+const createMessage = (domain: string, context: Buffer, content: Buffer) =>
+  Buffer.concat([encodeTag(domain), context, content]);
 
 export function verifyOrder(order: ReturnType<typeof readOrderCertificate>, epoch: Epoch): void {
   const { checkpoint, vote, signers } = order;
@@ -63,7 +63,7 @@ export function verifyOrder(order: ReturnType<typeof readOrderCertificate>, epoc
   const bls = bls12_381.shortSignatures;
   const isSigned = bls.verify(
     bls12_381.G1.Point.fromBytes(order.signature),
-    bls.hash(createMessage("vote", epoch, vote.encoding), CIPHERSUITE),
+    bls.hash(createMessage("vote", getVoteContext(epoch), vote.encoding), CIPHERSUITE),
     bls.aggregatePublicKeys(keys),
   );
   check(isSigned, "a certificate's signature is wrong");
@@ -78,7 +78,7 @@ export function verifySaved(saved: ReturnType<typeof readSavedCheckpoint>, epoch
   check(3 * replies.length > committee.size, "there are too few replies");
   const digest = hashInDomain("checkpoint", order.checkpoint.encoding);
   const domain = epoch.protocolVersion >= FIRST_VERSION_WITH_LOCK_REPLIES ? "lock_reply" : "reply";
-  const message = createMessage(domain, epoch, digest);
+  const message = createMessage(domain, epoch.clusterId, digest);
   for (const { id, signature } of replies) {
     const member = committee.get(id);
     check(member !== undefined, `member ${id} is in another committee`);

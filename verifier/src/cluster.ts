@@ -15,7 +15,9 @@ import {
   parseHex,
 } from "./encoding.js";
 
+export const FIRST_VERSION_WITH_PLAN_TERMS = 3;
 const FIRST_VERSION_WITH_LEARNERS = 4;
+const FIRST_VERSION_WITH_BOUND_RECORDS = 5;
 const MIN_COMMITTEE_SIZE = 4;
 const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3, carried: 4 };
 const MAX_MEMBERS = 1000;
@@ -68,6 +70,8 @@ interface Member {
 
 export interface Epoch {
   clusterId: Buffer;
+  /** The hash chain of the proposals that have led to version 5, if votes will sign it. */
+  recordChainDigest: Buffer | undefined;
   number: bigint;
   seed: Buffer;
   committeeCount: number;
@@ -128,6 +132,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
   }));
   return {
     clusterId,
+    recordChainDigest: version < FIRST_VERSION_WITH_PLAN_TERMS ? clusterId : undefined,
     number: 0n,
     seed,
     committeeCount: Number(genesis.committee_count),
@@ -173,7 +178,7 @@ function readMemberRecord(decoder: Decoder) {
   };
 }
 
-const readRecord = (decoder: Decoder) => ({
+const readProposal = (decoder: Decoder) => ({
   protocolVersion: decoder.readExtension(decoder.readInt32),
   configurationNumber: decoder.readInt64(),
   expiresAtMs: decoder.readInt64(),
@@ -188,6 +193,10 @@ const readRecord = (decoder: Decoder) => ({
     decoder.readExtension(decoder.readInt64),
     decoder.readBytes(),
   ],
+});
+
+const readRecord = (decoder: Decoder) => ({
+  ...decoder.readWithEncoding(() => readProposal(decoder)),
   signers: decoder.readBytes(),
   signature: decoder.readFixed(96),
 });
@@ -246,6 +255,13 @@ function addsLearners(epoch: Epoch, record: ReturnType<typeof readRecord> | unde
   );
 }
 
+export const bindsRecords = (epoch: Epoch) =>
+  epoch.protocolVersion >= FIRST_VERSION_WITH_BOUND_RECORDS;
+
+/** Returns what a vote of `epoch` signs in place of the cluster id. */
+export const getVoteContext = (epoch: Epoch) =>
+  (bindsRecords(epoch) ? epoch.recordChainDigest : undefined) ?? epoch.clusterId;
+
 /** `next` must come from a verified boundary, whose quorum has checked its change. */
 export function createNextEpoch(epoch: Epoch, next: NextEpoch): Epoch {
   return { ...next.changes.reduce(applyChange, epoch), number: epoch.number + 1n, seed: next.seed };
@@ -298,6 +314,10 @@ function applyChange(epoch: Epoch, next: ReturnType<typeof readChange>): Epoch {
   }
   return {
     ...epoch,
+    recordChainDigest:
+      epoch.recordChainDigest && next.record && !bindsRecords(epoch)
+        ? hashInDomain("record_chain", epoch.recordChainDigest, next.record.encoding)
+        : epoch.recordChainDigest,
     committeeCount: next.record?.committeeCount ?? epoch.committeeCount,
     protocolVersion,
     members: new Map([...members].sort(([first], [second]) => first - second)),

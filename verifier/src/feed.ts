@@ -14,7 +14,7 @@ import { verifyEntries } from "./entries.js";
 import { type Cursor, EVENT_TYPES, formatCursor, parseCursor, verifyEvents } from "./events.js";
 import { checkSummary, readSummary } from "./outcome.js";
 import type { LogEntry } from "./proof.js";
-import { areOfOneLog, findKeptLogSize, getLatestTerm } from "./term.js";
+import { areOfOneLog, checkBoundaries, findKeptLogSize, getLatestTerm } from "./term.js";
 
 export const FEED_PAGE_FORMAT = "tierlog-feed-page/1";
 
@@ -211,6 +211,7 @@ export class FeedVerifier {
       areOfOneLog([previous, order], this.#boundaries),
       "a recovery plan has discarded this page or the previous one",
     );
+    checkBoundaries(order, this.#boundaries, this.#getEpoch(order.checkpoint.epoch));
     return order;
   }
 

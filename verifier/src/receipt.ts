@@ -19,7 +19,7 @@ import {
   readInstructionProof,
   verifyInstruction,
 } from "./proof.js";
-import { areOfOneLog, mayPrecedeTermlessPlan } from "./term.js";
+import { areOfOneLog, checkBoundaries, mayPrecedeTermlessPlan } from "./term.js";
 
 export interface Receipt {
   format: string;
@@ -103,21 +103,24 @@ export function verifyReceipt(genesis: Genesis, receipt: Receipt): VerifiedRecei
   const digest = computeSha256(entry.instruction).toString("hex");
   check(receipt.instruction_sha256 === digest, `the proof shows the SHA-256 ${digest}`);
   const boundaryCount = BigInt(receipt.epoch_boundaries.length);
+  const boundaries = receipt.epoch_boundaries.map((encoded) =>
+    Decoder.decodeHex(encoded, readOrderCertificate),
+  );
   if (!hasOutcome) {
     check(boundaryCount === epoch.number, `it has surplus boundaries for epoch ${epoch.number}`);
+    checkBoundaries(saved.order, boundaries, epoch);
     const isOfLedger = isLedgerReceipt(genesis, receipt, epoch.number);
     return { ...entry, outcome: undefined, isOfLedger };
   }
   // This verifier returns no time, so it does not read block_proof, whose epoch may be the latest.
-  followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
+  const lastEpoch = followEpochs(genesis, receipt.epoch_boundaries, boundaryCount);
   const outcomeProof = Decoder.decodeHex(receipt.outcome_proof ?? "", readOutcomeProof);
   const { order } = outcomeProof;
   const outcomeEpoch = followEpochs(genesis, receipt.epoch_boundaries, order.checkpoint.epoch);
   verifyOrder(order, outcomeEpoch);
-  const boundaries = receipt.epoch_boundaries.map((encoded) =>
-    Decoder.decodeHex(encoded, readOrderCertificate),
-  );
   check(areOfOneLog([saved.order, order], boundaries), "the outcome is of another log");
+  checkBoundaries(saved.order, boundaries, lastEpoch);
+  checkBoundaries(order, boundaries, lastEpoch);
   const isLinked =
     !(mayPrecedeTermlessPlan(saved.order, epoch) || mayPrecedeTermlessPlan(order, outcomeEpoch)) ||
     order.checkpoint.logRoot.equals(saved.order.checkpoint.logRoot) ||

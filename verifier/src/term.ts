@@ -1,11 +1,11 @@
 // The terms of docs/reference/formats.md, which tell a resumed log from the one that its plan discarded.
 
 import type { readOrderCertificate } from "./certificate.js";
-import type { Epoch } from "./cluster.js";
+import { bindsRecords, type Epoch, FIRST_VERSION_WITH_PLAN_TERMS } from "./cluster.js";
+import { check } from "./encoding.js";
 
 type Order = ReturnType<typeof readOrderCertificate>;
 
-const FIRST_VERSION_WITH_PLAN_TERMS = 3;
 const ROUND_BITS = 30n;
 const CANDIDATE_BITS = 32n;
 
@@ -46,9 +46,19 @@ const isOneChain = (chain: Order[]) =>
 
 /** Returns whether verified certificates are all of one log. */
 export function areOfOneLog(orders: Order[], boundaries: Order[]): boolean {
-  if (new Set(orders.map(({ vote }) => getTerm(vote.round))).size === 1) {
-    return true;
-  }
+  const isOneTerm = new Set(orders.map(({ vote }) => getTerm(vote.round))).size === 1;
+  return isOneTerm || areOfChain(orders, boundaries);
+}
+
+/** From version 5 on, no boundary before `lastEpoch` may be of another log than `order`. */
+export function checkBoundaries(order: Order, boundaries: Order[], lastEpoch: Epoch): void {
+  check(
+    !bindsRecords(lastEpoch) || areOfChain([order], boundaries),
+    "a recovery plan has discarded an epoch boundary or a certificate",
+  );
+}
+
+function areOfChain(orders: Order[], boundaries: Order[]): boolean {
   // A certificate may itself end the last epoch.
   const chain = boundaries.concat(
     orders.find(

@@ -4,7 +4,6 @@ import java.util.List;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
-import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -61,8 +60,7 @@ final class BoundaryDownload {
     } catch (InvalidProofException e) {
       if (isVerifyingAll
           || initialCount == 0
-          || initialEpochs.getLatestEpoch().getGenesis().protocolVersion()
-              >= ProtocolVersion.PLAN_TERMS) {
+          || !initialEpochs.getLatestEpoch().mayFollowDiscardedRecord()) {
         throw e;
       }
       isVerifyingAll = true;

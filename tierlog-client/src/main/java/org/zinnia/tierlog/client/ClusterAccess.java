@@ -209,6 +209,11 @@ final class ClusterAccess {
       case INVALID -> ranking.avoidInvalid(replica, getNowMs());
     }
     connections.onFailure(replica, failure);
+    if (failure.kind() == ReplicaFailure.Kind.INVALID
+        && getEpochs().getLatestEpoch().mayFollowDiscardedRecord()) {
+      // No certificate of version 5 is valid after a discarded record, however long that chain is.
+      var _ = fetchBoundaries(replica);
+    }
   }
 
   String getLastFailure() {

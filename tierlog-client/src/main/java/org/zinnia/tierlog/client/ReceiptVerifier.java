@@ -11,6 +11,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -74,6 +75,7 @@ public final class ReceiptVerifier {
     checkClaim("index", file.index(), receipt.getIndex());
     checkClaim(
         "instruction_sha256", file.instructionSha256(), Hash.compute(receipt.getInstruction()));
+    checkOneLog(file.savedCheckpoint().order(), chain.copyUntil(file.getEpoch()));
     ExecutionProof execution = file.execution();
     if (execution == null) {
       return receipt;
@@ -85,6 +87,7 @@ public final class ReceiptVerifier {
           "a certificate is of epoch %d, beyond the receipt's boundaries",
           epoch);
       getCachedCertificate(order, chain).verifyOrder();
+      checkOneLog(order, chain.copyUntil(file.getEpoch()));
     }
     checkClaim(
         "outcome",
@@ -107,6 +110,7 @@ public final class ReceiptVerifier {
       return getOtherLogVerifier().verifyQuery(file);
     }
     getCachedCertificate(file.order(), chain).verifyOrder();
+    checkOneLog(file.order(), chain.copyUntil(checkpoint.epoch()));
     StateSummary summary = file.summary();
     OutcomeProof.checkSummary(summary, checkpoint);
     // A range of keys of another length is always empty, and is adjacent to the table's real pages.
@@ -201,6 +205,18 @@ public final class ReceiptVerifier {
     return chain;
   }
 
+  /**
+   * The same keys verify the boundaries of a discarded log, whose records could name another
+   * application. Clients of earlier releases may have written such files in good faith.
+   */
+  private static void checkOneLog(OrderCertificate verified, EpochChain chain) {
+    InvalidProofException.checkProof(
+        chain.getLatestEpoch().getConfiguration().version() < ProtocolVersion.BOUND_RECORDS
+            || (chain.getMixedEpoch() < 0 && chain.isOfSameLog(verified)),
+        "a recovery plan has discarded an epoch boundary, or the checkpoint at height %d",
+        verified.checkpoint().height());
+  }
+
   private static void checkClaim(String name, Object claimed, Object proven) {
     InvalidProofException.checkProof(
         claimed.equals(proven),
@@ -227,6 +243,7 @@ public final class ReceiptVerifier {
     EpochChain chain = epochs.copy();
     Receipt.Evidence evidence = verifySignatures(saved, chain);
     checkNotDiscarded(saved.order(), chain);
+    checkOneLog(saved.order(), chain);
     return evidence;
   }
 
@@ -286,6 +303,7 @@ public final class ReceiptVerifier {
                   known != null
                           && known.epoch.getStartCheckpoint().equals(epoch.getStartCheckpoint())
                           && known.epoch.getConfiguration().equals(epoch.getConfiguration())
+                          && known.epoch.getVoteContext().equals(epoch.getVoteContext())
                       ? known
                       : new CachedCertificate(order, epoch));
       if (cache.size() > CACHED_CERTIFICATES) {

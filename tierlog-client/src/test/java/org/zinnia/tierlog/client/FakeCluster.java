@@ -264,6 +264,23 @@ public final class FakeCluster implements AutoCloseable {
     commitProposal(proposal);
   }
 
+  /** Retires every vote key in one record. Later certificates of this log are invalid. */
+  void rotateVoteKeys() throws GeneralSecurityException {
+    Configuration current = log.getLatest().epoch.getConfiguration();
+    List<MemberChange> changes = new ArrayList<>();
+    for (int id = 0; id < MEMBER_COUNT; id++) {
+      changes.add(new MemberChange(id, createMember(MEMBER_COUNT + id, servers.get(id).getPort())));
+    }
+    commitProposal(
+        new GovernanceProposal(
+            current.number() + 1,
+            1_000_000,
+            changes,
+            List.of(),
+            current.committeeCount(),
+            current.parameters()));
+  }
+
   public void changeApplication(ApplicationSpec application) {
     Configuration current = log.getLatest().epoch.getConfiguration();
     commitProposal(

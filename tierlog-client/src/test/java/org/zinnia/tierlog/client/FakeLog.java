@@ -199,6 +199,12 @@ public final class FakeLog {
     commitCheckpoint(null, List.of());
   }
 
+  /** Certifies the boundary of another log with the keys of this one. */
+  synchronized void commitBoundary(Checkpoint boundary) {
+    boundaries.add(signOrder(epoch, boundary, epoch.getValidators().getQuorum()));
+    epoch = epoch.createNext(boundary);
+  }
+
   synchronized long getLogSize() {
     return blocks.isEmpty() ? 0 : blocks.getLast().getLast().run().getEndIndex();
   }

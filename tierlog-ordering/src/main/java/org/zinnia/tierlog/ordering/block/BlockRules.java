@@ -99,11 +99,15 @@ final class BlockRules {
    * Epochs end at multiples of their duration in Unix time, with the first block at or after one.
    * An epoch's first blocks never end it, so a boundary that was slow to commit is not followed by
    * another before the new lanes have replaced dead leaders.
+   *
+   * <p>The first epoch that binds the governance records ends right after those blocks. Only its
+   * boundary shows a client that a liar has given it a discarded record.
    */
   boolean isBoundaryDue(Checkpoint parent, long timestampMs) {
     long durationMs = epoch.getParameters().epochDurationMs();
     return parent.height() >= epoch.getStartCheckpoint().height() + MIN_EPOCH_BLOCKS
-        && timestampMs / durationMs > parent.timestampMs() / durationMs;
+        && (timestampMs / durationMs > parent.timestampMs() / durationMs
+            || epoch.startsBindingRecords());
   }
 
   /**

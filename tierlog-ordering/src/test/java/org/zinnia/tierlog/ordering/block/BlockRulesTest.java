@@ -23,9 +23,11 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -168,6 +170,44 @@ class BlockRulesTest {
         .isFalse();
     assertThat(rules.isBoundaryDue(createAt.apply(BlockRules.MIN_EPOCH_BLOCKS), EPOCH_DURATION_MS))
         .isTrue();
+  }
+
+  /** Bug 1140. */
+  @Test
+  void theFirstEpochThatBindsRecordsEndsAfterItsFirstBlocks() {
+    Epoch upgraded =
+        Epoch.createFirst(
+            new Genesis("test", Hash.ZERO, 2, epoch.getParameters(), epoch.getMembers(), 2),
+            epoch.getCrypto());
+    for (int version = 3; version <= ProtocolVersion.BOUND_RECORDS; version++) {
+      assertThat(isBoundaryDueEarly(upgraded, BlockRules.MIN_EPOCH_BLOCKS)).isFalse();
+      GovernanceProposal proposal =
+          new GovernanceProposal(
+              version - 2, 1, List.of(), List.of(), 2, epoch.getParameters(), version);
+      GovernanceRecord activation = new GovernanceRecord(proposal, AggregateSignature.NONE);
+      upgraded =
+          upgraded.createNext(
+              new Checkpoint(
+                  upgraded.getNumber(),
+                  0,
+                  0,
+                  0,
+                  Hash.ZERO,
+                  0,
+                  Hash.ZERO,
+                  new NextEpoch(Hash.ZERO, List.of(), activation)));
+    }
+
+    assertThat(isBoundaryDueEarly(upgraded, BlockRules.MIN_EPOCH_BLOCKS - 1)).isFalse();
+    assertThat(isBoundaryDueEarly(upgraded, BlockRules.MIN_EPOCH_BLOCKS)).isTrue();
+    assertThat(isBoundaryDueEarly(upgraded.predictNext(Hash.ZERO), PARENT_HEIGHT)).isFalse();
+  }
+
+  private boolean isBoundaryDueEarly(Epoch current, long parentHeight) {
+    return new BlockRules(current, fixture.lanes)
+        .isBoundaryDue(
+            new Checkpoint(current.getNumber(), parentHeight, 0, 0, Hash.ZERO, 0, Hash.ZERO, null),
+            1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -27,6 +28,10 @@ public final class Epoch {
   private final Term term;
   private final Checkpoint startCheckpoint;
   private final Configuration configuration;
+
+  /** The cluster id, hashed with each proposal up to the one that activates bound records. */
+  private final Hash recordChainDigest;
+
   private final Set<Integer> barredMembers;
   private final @Nullable String defaultCurrency;
   private final Parameters parameters;
@@ -44,6 +49,7 @@ public final class Epoch {
       Crypto crypto,
       Checkpoint start,
       Configuration configuration,
+      Hash recordChainDigest,
       Set<Integer> barredMembers,
       @Nullable String earlierDefaultCurrency) {
     NextEpoch transition = start.nextEpoch();
@@ -55,6 +61,7 @@ public final class Epoch {
     this.term = transition == null ? Term.FIRST : transition.getTerm();
     this.startCheckpoint = start;
     this.configuration = configuration;
+    this.recordChainDigest = recordChainDigest;
     this.barredMembers = Set.copyOf(barredMembers);
     this.defaultCurrency =
         earlierDefaultCurrency != null
@@ -65,12 +72,14 @@ public final class Epoch {
   }
 
   public static Epoch createFirst(Genesis genesis, Crypto crypto) {
+    Hash clusterId = genesis.computeClusterId();
     return new Epoch(
         genesis,
-        genesis.computeClusterId(),
+        clusterId,
         crypto,
         Checkpoint.GENESIS,
         Configuration.createFirst(genesis),
+        clusterId,
         Set.of(),
         null);
   }
@@ -93,7 +102,32 @@ public final class Epoch {
               !next.isActive(member)
                   || !next.getMember(member).voteKey().equals(getMember(member).voteKey()));
     }
-    return new Epoch(genesis, clusterId, crypto, boundary, next, barred, defaultCurrency);
+    return new Epoch(
+        genesis,
+        clusterId,
+        crypto,
+        boundary,
+        next,
+        extendRecordChain(boundary),
+        barred,
+        defaultCurrency);
+  }
+
+  /**
+   * Only proposals count, so a recovery plan that carries them, or a record with other signers,
+   * gives the same digest.
+   */
+  private Hash extendRecordChain(Checkpoint boundary) {
+    Hash digest = recordChainDigest;
+    int version = configuration.version();
+    for (GovernanceProposal proposal : boundary.listProposals()) {
+      if (version < ProtocolVersion.BOUND_RECORDS) {
+        Hash previous = digest;
+        digest = Domain.RECORD_CHAIN.computeHash(out -> out.write(previous).write(proposal));
+        version = Objects.requireNonNullElse(proposal.protocolVersion(), version);
+      }
+    }
+    return digest;
   }
 
   /**
@@ -120,7 +154,14 @@ public final class Epoch {
   /** Returns an equal epoch that does not retain this one's committees and parsed keys. */
   public Epoch copyWithoutAssignment() {
     return new Epoch(
-        genesis, clusterId, crypto, startCheckpoint, configuration, barredMembers, defaultCurrency);
+        genesis,
+        clusterId,
+        crypto,
+        startCheckpoint,
+        configuration,
+        recordChainDigest,
+        barredMembers,
+        defaultCurrency);
   }
 
   private Assignment getAssignment() {
@@ -164,6 +205,37 @@ public final class Epoch {
 
   public Hash getClusterId() {
     return clusterId;
+  }
+
+  /**
+   * Returns what a vote signs in place of the cluster id. A recovery plan of release 0.2.0 started
+   * no term, so nothing else tells a record that it has discarded from the one with the same number
+   * in the resumed log.
+   */
+  public Hash getVoteContext() {
+    return bindsRecords() ? recordChainDigest : clusterId;
+  }
+
+  /** Returns whether this is the first epoch whose votes sign the earlier governance records. */
+  public boolean startsBindingRecords() {
+    return bindsRecords()
+        && startCheckpoint.listProposals().stream()
+            .map(GovernanceProposal::protocolVersion)
+            .anyMatch(version -> version != null && version == ProtocolVersion.BOUND_RECORDS);
+  }
+
+  /**
+   * Returns whether the boundaries that lead here may have a governance record that a recovery plan
+   * without a term has discarded. No boundary that signs the earlier records is among them.
+   */
+  public boolean mayFollowDiscardedRecord() {
+    return genesis.protocolVersion() < ProtocolVersion.PLAN_TERMS
+        && (!bindsRecords() || startsBindingRecords());
+  }
+
+  private boolean bindsRecords() {
+    return genesis.protocolVersion() < ProtocolVersion.PLAN_TERMS
+        && configuration.version() >= ProtocolVersion.BOUND_RECORDS;
   }
 
   public Crypto getCrypto() {

@@ -89,6 +89,13 @@ public final class ProtocolVersion {
   /** From this version on, observers of different members may list the same TLS certificate. */
   public static final int SHARED_OBSERVER_CERTIFICATES = 5;
 
+  /**
+   * From this version on, the votes of a cluster that was founded before {@link #PLAN_TERMS} sign
+   * the governance records that have led to it. See {@link Epoch#getVoteContext}. In every cluster,
+   * a file's boundaries and certificates must then be of one log.
+   */
+  public static final int BOUND_RECORDS = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

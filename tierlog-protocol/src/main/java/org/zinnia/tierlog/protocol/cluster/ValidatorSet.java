@@ -21,6 +21,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 public final class ValidatorSet {
   private final EngineId engine;
   private final Hash clusterId;
+  private final Hash voteContext;
 
   private final List<Integer> members;
 
@@ -40,6 +41,7 @@ public final class ValidatorSet {
       List<Integer> busyMembers) {
     this.engine = engine;
     this.clusterId = epoch.getClusterId();
+    this.voteContext = epoch.getVoteContext();
 
     this.members = members;
     this.schedule = new LeaderSchedule(epoch, engine, members, busyMembers);
@@ -130,7 +132,8 @@ public final class ValidatorSet {
 
   /** Returns the bytes that a validator signs for {@code statement}. */
   public Bytes createMessage(Statement statement) {
-    return statement.getDomain().createMessage(clusterId, statement);
+    Hash context = statement instanceof VoteStatement ? voteContext : clusterId;
+    return statement.getDomain().createMessage(context, statement);
   }
 
   /** Sums signatures without verifying them. Returns null if any is malformed. */

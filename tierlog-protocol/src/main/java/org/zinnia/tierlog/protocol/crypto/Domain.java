@@ -40,7 +40,8 @@ public enum Domain {
   LOST_QUORUM,
   GROUP_BROADCAST,
   MEMBER_RECORD,
-  PROMOTION;
+  PROMOTION,
+  RECORD_CHAIN;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);
 

@@ -34,8 +34,11 @@ public final class EpochChain {
    */
   private static final int SHARED_EPOCHS = 8;
 
+  /** A log that a plan without a term has discarded may be longer, but binds no records. */
   private static final Comparator<Epoch> EPOCH_ORDER =
       Comparator.<Epoch>comparingLong(epoch -> epoch.getTerm().number())
+          .thenComparing(
+              epoch -> epoch.getConfiguration().version() >= ProtocolVersion.BOUND_RECORDS)
           .thenComparingLong(Epoch::getNumber);
 
   /** Immutable, so that readers need no lock. Both lists are indexed by epoch number. */
@@ -324,17 +327,29 @@ public final class EpochChain {
   }
 
   /**
-   * Returns whether {@code other} extends this chain, or leaves it with {@link #hasCurrentSigners}.
+   * Returns whether {@code other} continues the latest epoch with its vote keys, or leaves this
+   * chain with {@link #hasCurrentSigners}. The boundary alone does not suffice: a thief of retired
+   * keys can certify it again, after records of its own.
    */
   public boolean acceptsBranch(EpochChain other) {
     Epoch latest = getLatestEpoch();
-    return other.hasBoundary(latest.getStartCheckpoint())
+    return (other.hasBoundary(latest.getStartCheckpoint())
+            && hasSameVoteKeys(
+                latest.getConfiguration(), other.getEpoch(latest.getNumber()).getConfiguration()))
         || other.state.boundaries().stream()
             .limit(latest.getNumber())
             .filter(boundary -> !hasBoundary(boundary.checkpoint()))
             .findFirst()
             .map(this::hasCurrentSigners)
             .orElse(true);
+  }
+
+  private static boolean hasSameVoteKeys(Configuration first, Configuration second) {
+    return first.equals(second)
+        || (first.listVoters().equals(second.listVoters())
+            && first.listVoters().stream()
+                .allMatch(
+                    id -> first.getMember(id).voteKey().equals(second.getMember(id).voteKey())));
   }
 
   /**

@@ -220,6 +220,67 @@ class GovernanceRecordTest {
     assertThat(sign(promoted, proposal, List.of(0, 1, 2, 3, 4, 7)).findFault(promoted, 0)).isNull();
   }
 
+  /** Bug 1185: the record is valid until the promotion, so no signer may accept its proposal. */
+  @Test
+  void signersRefuseAProposalThatRotatesALearnersKeysUnlessItIsSplit() {
+    Epoch admitted = apply(FIRST, List.of(new MemberChange(7, createMember(7))), List.of());
+    Epoch promoted = startNext(admitted, signPromotion(admitted, 7), List.of());
+    Configuration current = admitted.getConfiguration();
+    List<MemberChange> rotations =
+        IntStream.of(5, 6, 7).mapToObj(id -> new MemberChange(id, createMember(10 + id))).toList();
+    GovernanceProposal whole = createProposal(admitted, rotations, List.of());
+    GovernanceProposal part = createProposal(admitted, rotations.subList(1, 3), List.of());
+    List<Integer> signers = List.of(0, 1, 2, 3, 4, 7);
+
+    assertThat(sign(admitted, whole, QUORUM).findFault(admitted, 0)).isNull();
+    assertThat(sign(promoted, whole, signers).findFault(promoted, 0)).contains("keep their keys");
+    assertThatThrownBy(() -> current.checkValidAfterPromotions(current.applyProposal(whole)))
+        .hasMessageContaining("split the proposal");
+
+    current.checkValidAfterPromotions(current.applyProposal(part));
+    assertThat(sign(promoted, part, signers).findFault(promoted, 0)).isNull();
+  }
+
+  /** Bug 1140. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void onlyVotesOfVersion5SignTheRecordsOfAClusterFoundedWithoutTerms(int firstVersion) {
+    Epoch first =
+        Epoch.createFirst(
+            new Genesis(
+                "test", Hash.ZERO, 1, FIRST.getParameters(), FIRST.getMembers(), firstVersion),
+            CRYPTO);
+    Epoch epoch = first;
+    List<ConfigurationChange> records = new ArrayList<>();
+    for (int version = firstVersion + 1; version <= ProtocolVersion.BOUND_RECORDS; version++) {
+      assertThat(epoch.getVoteContext()).isEqualTo(first.getClusterId());
+      assertThat(epoch.startsBindingRecords()).isFalse();
+      GovernanceProposal proposal =
+          new GovernanceProposal(
+              records.size() + 1,
+              EXPIRY_MS,
+              List.of(),
+              List.of(),
+              1,
+              first.getParameters(),
+              version);
+      records.add(signByQuorum(epoch, proposal));
+      epoch = startNext(epoch, sign(epoch, proposal, QUORUM), List.of());
+    }
+    records.add(signParameters(epoch, epoch.getParameters()));
+    Epoch later = startNext(epoch, records.getLast(), List.of());
+    Epoch carried = startNext(first, new CarriedChanges(records), List.of());
+
+    boolean isBound = firstVersion < ProtocolVersion.PLAN_TERMS;
+    assertThat(!epoch.getVoteContext().equals(first.getClusterId())).isEqualTo(isBound);
+    assertThat(List.of(later, carried, epoch.copyWithoutAssignment()))
+        .extracting(Epoch::getVoteContext)
+        .containsOnly(epoch.getVoteContext());
+    assertThat(List.of(epoch, carried, later))
+        .extracting(Epoch::startsBindingRecords)
+        .containsExactly(isBound, isBound, false);
+  }
+
   /** Bug 1185. Each bit of a mask selects one of the voters 4 to 6 or the learners 7 to 9. */
   @Test
   void signersRefuseExactlyTheProposalsThatPromotionsCanVoid() {
@@ -244,9 +305,10 @@ class GovernanceRecordTest {
           List.of(
               createProposal(admitted, selected, List.of()),
               createProposal(admitted, List.of(), ids))) {
+        // A promotion can raise the quorum, so the signers are a quorum of that epoch's voters.
         boolean staysValid =
             successors.stream()
-                .allMatch(epoch -> catchThrowable(() -> proposal.verify(epoch)) == null);
+                .allMatch(epoch -> signByQuorum(epoch, proposal).findFault(epoch, 0) == null);
         Throwable refusal =
             catchThrowable(
                 () -> {
@@ -420,6 +482,12 @@ class GovernanceRecordTest {
         Parameters.derive(roundTripMs, coresPerReplica, 1).scaleForMembers(memberCount);
 
     assertThat(signParameters(FIRST, parameters).findFault(FIRST, 0)).isNull();
+  }
+
+  /** The last voters sign, so that every promoted learner does. */
+  private static GovernanceRecord signByQuorum(Epoch epoch, GovernanceProposal proposal) {
+    List<Integer> voters = epoch.getConfiguration().listVoters().reversed();
+    return sign(epoch, proposal, voters.subList(0, epoch.getValidators().getQuorum()));
   }
 
   private static GovernanceRecord signParameters(Epoch epoch, Parameters parameters) {
