@@ -6,12 +6,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.BoundaryFetcher;
@@ -28,6 +29,7 @@ import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -169,30 +171,42 @@ final class RecoveryClient {
    * with keys. No later plan could then be signed.
    */
   void checkNextKeys(RecoveryCertificate certificate) {
-    List<Integer> nextVoters =
-        epoch.getConfiguration().applyChange(certificate.statement().carried(), 0).listVoters();
-    List<CompletableFuture<Boolean>> answers =
-        nextVoters.stream()
-            .map(
-                member ->
-                    epoch.getConfiguration().isVoter(member)
-                        ? client
-                            .recoverReplica(
-                                member,
-                                createRequest(certificate, member).setIsDryRun(true).build(),
-                                timeoutMs)
-                            .handle((answer, _) -> answer != null && answer.getLacksNextKeys())
-                        : CompletableFuture.completedFuture(false))
+    RecoveryPlan plan = certificate.statement();
+    List<Integer> nextVoters = epoch.getConfiguration().applyChange(plan.carried(), 0).listVoters();
+    Map<Integer, CompletableFuture<Optional<RecoverResponse>>> answers = new TreeMap<>();
+    for (int member : nextVoters) {
+      if (epoch.getConfiguration().isVoter(member)) {
+        answers.put(
+            member,
+            client
+                .recoverReplica(
+                    member, createRequest(certificate, member).setIsDryRun(true).build(), timeoutMs)
+                .handle((answer, _) -> Optional.ofNullable(answer)));
+      }
+    }
+    // A carried switch gives the vote of a silent site to the process that the plan names.
+    List<Integer> promotedMembers =
+        plan.promotedProcesses().stream()
+            .map(process -> NodeIds.getVoterId(process.siteId()))
             .toList();
-    List<Integer> membersWithoutKeys =
-        IntStream.range(0, answers.size())
-            .filter(index -> answers.get(index).join())
-            .mapToObj(nextVoters::get)
-            .toList();
+    List<Integer> membersWithoutKeys = new ArrayList<>();
+    List<Integer> silentMembers = new ArrayList<>();
+    answers.forEach(
+        (member, future) -> {
+          Optional<RecoverResponse> answer = future.join();
+          if (answer.filter(RecoverResponse::getLacksNextKeys).isPresent()) {
+            membersWithoutKeys.add(member);
+          } else if (answer.isEmpty() && !promotedMembers.contains(member)) {
+            silentMembers.add(member);
+          }
+        });
     Checks.checkArgument(
-        nextVoters.size() - membersWithoutKeys.size() >= Quorums.getQuorum(nextVoters.size()),
-        "the replicas of members %s lack the keys that the carried changes give them, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
-        membersWithoutKeys);
+        membersWithoutKeys.isEmpty()
+            || nextVoters.size() - membersWithoutKeys.size() - silentMembers.size()
+                >= Quorums.getQuorum(nextVoters.size()),
+        "the replicas of members %s lack the keys that the carried changes give them%s, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
+        membersWithoutKeys,
+        silentMembers.isEmpty() ? "" : ", and members " + silentMembers + " do not answer");
   }
 
   private RecoverRequest.Builder createRequest(RecoveryCertificate certificate, int node) {

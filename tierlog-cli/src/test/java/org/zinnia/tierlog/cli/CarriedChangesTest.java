@@ -250,6 +250,28 @@ class CarriedChangesTest {
     carryOutPlan(plan);
   }
 
+  /** Bug 1234: one host is gone, and another is restored with the keys before its rotation. */
+  @Test
+  void anIgnoredMemberDoesNotCountTowardTheQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    copyTree(cluster.getKeyDirectory(2), directory.resolve("old-keys"));
+    cluster.updateMember(2, "--rotate replica");
+    cluster.waitUntilActive(2);
+    Files.move(cluster.getKeyDirectory(2), directory.resolve("new-keys"));
+    Files.move(directory.resolve("old-keys"), cluster.getKeyDirectory(2));
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    cluster.stopReplica(3);
+    Path plan = proposePlan("--ignore-member 3");
+
+    assertThat(submitPlan(plan, "--ignore-member 3 ").err())
+        .contains("members [2] lack", "members [3] do not answer");
+
+    Files.move(
+        directory.resolve("new-keys"),
+        ReplicaKeyring.resolveNextDirectory(cluster.getKeyDirectory(2)));
+    submitPlan(plan, "--ignore-member 3 ").assertSuccess();
+  }
+
   /** Bug 1235: the discarded log has never let the second jar apply its record. */
   @Test
   void anUpgradeThatARetroactiveOneHasReplacedIsNotCarried() throws Exception {
