@@ -183,6 +183,10 @@ final class TermExchange {
               start.source(), "the boundary of epoch " + epoch.getNumber() + " is invalid");
           return null;
         }
+        // The sender may be correct, if the comparison has started in a discarded epoch.
+        if (EpochChain.isMixed(epoch, checkpoint)) {
+          return null;
+        }
         if (start.newBoundaries().isEmpty()
             && epoch.getNumber() < epochs.getLatestEpoch().getNumber()
             && !epochs.hasCurrentSigners(boundary)) {

@@ -30,6 +30,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.cluster.MemberChange;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
@@ -666,6 +667,51 @@ class DiscardedLogTest {
     cluster.getScheduler().runFor(3000);
     assertLogIsComplete(getSurvivor());
     assertThat(hasRestarted).as("the boundary came before any notice of its term").isTrue();
+  }
+
+  /** Bug 1367: the liar's notice has the discarded boundary, and then a resumed one. */
+  @Test
+  void aNoticeWithBoundariesOfTwoLogsDoesNotRestartANewDisk() {
+    List<Network> networks = new ArrayList<>();
+    startCluster(
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            networks.add(network);
+            return network;
+          }
+
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return createLiarHooks().acceptMessage(sender, message);
+          }
+        },
+        false);
+    Runnable reconnectSurvivor = discardLog(1);
+    Machine replaced = getHonestMachines().getFirst();
+    operators.endEpoch();
+    waitUntil(() -> replaced.getLog().getBoundaries().size() >= 2);
+    OrderCertificate resumed = replaced.getLog().getBoundaries().get(1);
+    List<OrderCertificate> joined =
+        List.of(getSurvivor().getLog().getBoundaries().getFirst(), resumed);
+    replaced.wipeDisk();
+    Runnable healPartition = Fixtures.partition(cluster, List.of(replaced, getSurvivor()));
+    reconnectSurvivor.run();
+    cluster.getScheduler().runFor(1000);
+    replaced.startProcess();
+    cluster.getScheduler().runFor(5000);
+    Nonce process = replaced.getProcessNonce();
+
+    networks
+        .getLast()
+        .multicast(
+            List.of(replaced.getMember()),
+            new PeerMessage.TermNotice(resumed.certificate().getView().getTerm(), 0, joined));
+    cluster.getScheduler().runFor(10_000);
+
+    assertThat(replaced.getProcessNonce()).isEqualTo(process);
+    healPartition.run();
+    assertLogIsComplete(replaced);
   }
 
   private Runnable startNewDiskBesideDiscardedLog(int boundaryCount, boolean usesSnapshots) {

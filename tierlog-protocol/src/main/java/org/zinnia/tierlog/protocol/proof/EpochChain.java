@@ -161,7 +161,8 @@ public final class EpochChain {
         : hasBoundary(checkpoint);
   }
 
-  private static boolean isMixed(Epoch epoch, Checkpoint boundary) {
+  /** Returns whether {@code boundary} is of another term's log than the start of {@code epoch}. */
+  public static boolean isMixed(Epoch epoch, Checkpoint boundary) {
     return Objects.requireNonNull(boundary.nextEpoch()).getTerm().baseView().getTerm()
         != epoch.getTerm().number();
   }

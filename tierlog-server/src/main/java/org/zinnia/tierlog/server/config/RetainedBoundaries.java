@@ -60,6 +60,7 @@ public final class RetainedBoundaries implements AutoCloseable {
   private synchronized void saveIfLater() {
     EpochChain known = epochs.copy();
     if (isClosed
+        || known.getMixedEpoch() >= 0
         || new ChangeHistory(known).listChanges().isEmpty()
         || !isLater(known.getLatestEpoch())) {
       return;
