@@ -8,6 +8,6 @@ A remainder of [bug 1250](bug-1250-diverged-copies-mix-index-parts.md). **Found 
 
 **Fix.** That exception is deleted. One marker used to cover a whole process, which missed a backup between two repairs, so it now covers the replacements until the archiver is next idle.
 
-**Test.** `DivergedArchiveTest.aBackupRebuildsItsIndexesAfterItsOriginalHasReplacedAnArchivedPart` failed before the fix.
+**Test.** `DivergedArchiveTest.aBackupRebuildsItsIndexesAfterItsOriginalHasReplacedAnArchivedPart` failed before the fix. The tester's script then held.
 
 **Cost.** A backup from before any such replacement replays the whole log when it is restored, and each burst of replacements leaves one small file for good. Not measured.

@@ -146,6 +146,21 @@ class ObserverTest {
     assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(SECONDARY));
   }
 
+  /** Bug 1383. */
+  @Test
+  void aSecondSwitchDoesNotWaitForTheClocksToReachTheLogsTime() {
+    spec = spec.withProtocolVersion(ProtocolVersion.LATEST);
+    startCluster();
+    cluster.getMachines().forEach(machine -> machine.setClockSkewMs(110_000));
+    cluster.getScheduler().runFor(4000);
+    cluster.getMachines().forEach(machine -> machine.setClockSkewMs(0));
+    promoteSite(SECONDARY);
+
+    promoteSite(PRIMARY);
+
+    assertThat(observers.waitUntilCurrent()).contains(cluster.getSite(SECONDARY));
+  }
+
   @Test
   void anOldSiteThatSkipsTheSwitchByASnapshotFollowsAndCanVoteAgain() {
     spec = spec.withSyncOptions(spec.syncOptions().withSnapshots(20, 1 << 20, 16 << 20));

@@ -234,6 +234,9 @@ final class BlockRules {
     if (change instanceof CarriedChanges && !startsTerm(proposal.getView())) {
       return "it carries changes, but starts no term";
     }
+    if (change != null && !change.isDueAt(epoch, checkpoint)) {
+      return "its configuration change is too early in the epoch";
+    }
     String changeFault = change == null ? null : change.findFault(epoch, checkpoint.timestampMs());
     if (changeFault != null) {
       return "its configuration change is invalid: " + changeFault;

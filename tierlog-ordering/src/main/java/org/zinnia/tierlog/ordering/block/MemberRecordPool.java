@@ -57,8 +57,14 @@ final class MemberRecordPool {
         committed.timestampMs() - record.logTimeMs() <= MemberRecord.getLifetimeMs(epoch) / 2);
   }
 
-  /** Returns a batch that a block with the timestamp {@code timestampMs} may hold, or null. */
-  @Nullable MemberRecordBatch findBatch(long timestampMs) {
+  /**
+   * Returns a batch that a block above {@code committed} with the timestamp {@code timestampMs} may
+   * hold, or null.
+   */
+  @Nullable MemberRecordBatch findBatch(Checkpoint committed, long timestampMs) {
+    if (!MemberRecordBatch.hasIntervalEnded(epoch, committed.height(), timestampMs)) {
+      return null;
+    }
     return MemberRecordBatch.selectRecords(
         epoch, recordsByMember.values().stream().sorted(PRIORITY).toList(), timestampMs);
   }
@@ -69,7 +75,8 @@ final class MemberRecordPool {
    */
   List<PeerMessage> listReports(Checkpoint committed) {
     if (watchedMembers.isEmpty()
-        || committed.timestampMs() < MemberRecordBatch.getEarliestTimeMs(epoch)) {
+        || !MemberRecordBatch.hasIntervalEnded(
+            epoch, committed.height(), committed.timestampMs())) {
       return List.of();
     }
     return recordsByMember.values().stream()

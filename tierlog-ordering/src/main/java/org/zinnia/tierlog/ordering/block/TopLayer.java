@@ -465,7 +465,7 @@ public final class TopLayer extends TierHost {
     ConfigurationChange change = termStart.findRequiredChange(engine.getView());
     change = change != null ? change : governancePool.findRecord(timestampMs);
     change = change != null ? change : promotionPool.findPromotion(timestampMs);
-    return change != null ? change : memberRecordPool.findBatch(timestampMs);
+    return change != null ? change : memberRecordPool.findBatch(getCheckpoint(), timestampMs);
   }
 
   public void poll() {

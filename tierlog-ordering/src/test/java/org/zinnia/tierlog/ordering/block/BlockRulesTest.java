@@ -21,12 +21,18 @@ import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
+import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GovernanceProposal;
 import org.zinnia.tierlog.protocol.cluster.GovernanceRecord;
+import org.zinnia.tierlog.protocol.cluster.Member;
+import org.zinnia.tierlog.protocol.cluster.MemberRecord;
+import org.zinnia.tierlog.protocol.cluster.MemberRecordBatch;
 import org.zinnia.tierlog.protocol.cluster.NextEpoch;
+import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
@@ -52,7 +58,7 @@ class BlockRulesTest {
   private final SigningCluster cluster = new SigningCluster(8, 2, EPOCH_DURATION_MS);
   private final Epoch epoch = cluster.getEpoch();
   private final LaneFixture fixture = new LaneFixture(cluster, RecoveryMarker.NONE);
-  private final BlockRules rules = new BlockRules(epoch, fixture.lanes);
+  private BlockRules rules = new BlockRules(epoch, fixture.lanes);
   private final BlockChain chain = new BlockChain(fixture.start, fixture.counters, fixture.lanes);
   private final LaneTip tip = fixture.addBatch(0, createBundle(0, 1));
   private final LaneTip skippedTip = fixture.start.getOrderedTip(1);
@@ -64,7 +70,7 @@ class BlockRulesTest {
   private View view = View.FIRST;
   private Bytes seedSignature;
   private LaneEvidence evidence;
-  private GovernanceRecord record;
+  private ConfigurationChange record;
 
   @BeforeEach
   void checkValidBlock() {
@@ -128,6 +134,48 @@ class BlockRulesTest {
       seedSignature = invalid;
       assertThat(findFault()).contains("seed signature");
     }
+  }
+
+  @Test
+  void memberRecordsDoNotFollowTheLastOnesAtOnce() {
+    Member voter = epoch.getMember(0);
+    Member observer =
+        new Member(
+            "observer",
+            voter.region(),
+            new Address("127.0.0.1", 1),
+            new Address("127.0.0.1", 2),
+            voter.voteKey(),
+            voter.possessionProof(),
+            voter.replyKey(),
+            Bytes.encodeUtf8("certificate"),
+            voter.clientKeys(),
+            0,
+            0);
+    record =
+        new MemberRecordBatch(
+            List.of(
+                MemberRecord.sign(
+                    epoch,
+                    0,
+                    timestampMs,
+                    new ObserverChange(2000, observer),
+                    cluster.getEd25519Signer(0))));
+    Epoch next =
+        epoch.createNext(
+            new Checkpoint(
+                0,
+                PARENT_HEIGHT,
+                timestampMs,
+                0,
+                Hash.ZERO,
+                0,
+                Hash.ZERO,
+                new NextEpoch(Hash.ZERO, List.of(), record)));
+    rules = new BlockRules(next, fixture.lanes);
+    seedSignature = cluster.sign(next.getValidators().getLeader(view), rules.getSeedStatement());
+
+    assertThat(findFault()).contains("too early in the epoch");
   }
 
   @Test

@@ -16,6 +16,11 @@ public sealed interface ConfigurationChange extends Encodable
    */
   @Nullable String findFault(Epoch epoch, long timestampMs);
 
+  /** Returns whether {@code epoch} is old enough for its block {@code checkpoint} to hold this. */
+  default boolean isDueAt(Epoch epoch, Checkpoint checkpoint) {
+    return true;
+  }
+
   /** Returns the nonce of each process that this change makes a voter, by its member. */
   default Map<Integer, Nonce> getNoncesByPromotedMember() {
     return Map.of();

@@ -38,10 +38,6 @@ public record MemberRecordBatch(List<MemberRecord> records) implements Configura
    */
   public static @Nullable MemberRecordBatch selectRecords(
       Epoch epoch, List<MemberRecord> candidates, long timestampMs) {
-    if (timestampMs < getEarliestTimeMs(epoch)) {
-      return null;
-    }
-
     List<MemberRecord> selected = new ArrayList<>();
     Set<Bytes> certificates = new HashSet<>();
     boolean canShareCertificates =
@@ -59,8 +55,26 @@ public record MemberRecordBatch(List<MemberRecord> records) implements Configura
     return selected.isEmpty() ? null : new MemberRecordBatch(selected);
   }
 
-  /** Returns the lowest timestamp of a block of {@code epoch} that holds a batch. */
-  public static long getEarliestTimeMs(Epoch epoch) {
+  /**
+   * Returns whether a block of {@code epoch} is late enough to hold a batch. The log's time stands
+   * still while it is ahead of the clocks, so the blocks that fit in the interval end it too.
+   */
+  public static boolean hasIntervalEnded(Epoch epoch, long height, long timestampMs) {
+    Checkpoint start = epoch.getStartCheckpoint();
+    long earliestMs = getEarliestTimeMs(epoch);
+    return timestampMs >= earliestMs
+        || (epoch.getConfiguration().version() >= ProtocolVersion.RECORD_INTERVAL_BLOCKS
+            && height - start.height()
+                > (earliestMs - start.timestampMs()) / epoch.getParameters().blockIntervalMs());
+  }
+
+  @Override
+  public boolean isDueAt(Epoch epoch, Checkpoint checkpoint) {
+    return hasIntervalEnded(epoch, checkpoint.height(), checkpoint.timestampMs());
+  }
+
+  /** Returns the timestamp from which every block of {@code epoch} may hold a batch. */
+  static long getEarliestTimeMs(Epoch epoch) {
     Checkpoint start = epoch.getStartCheckpoint();
     return start.getConfigurationChange() instanceof MemberRecordBatch
         ? start.timestampMs()

@@ -96,6 +96,9 @@ public final class ProtocolVersion {
    */
   public static final int BOUND_RECORDS = 5;
 
+  /** From this version on, blocks also end the interval between two {@link MemberRecordBatch}es. */
+  public static final int RECORD_INTERVAL_BLOCKS = 5;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 5;
 

@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.Statement;
@@ -144,8 +146,32 @@ class MemberRecordTest {
         new NextEpoch(Hash.ZERO, List.of(), selected), NextEpoch::decode);
 
     applyChange(selected);
-    assertThat(new MemberRecordBatch(List.of(signRecord(0, SWITCH))).findFault(epoch, timeMs - 1))
-        .contains("too early");
+    assertThat(isBatchDue(1, timeMs - 1)).isFalse();
+    assertThat(isBatchDue(1, timeMs)).isTrue();
+  }
+
+  /** Bug 1383. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void blocksEndTheIntervalBetweenBatchesFromVersion5(int version) {
+    epoch = createFirstEpoch(version);
+    registerSecondarySite();
+    applyRecords(signRecord(0, SWITCH));
+    long startMs = epoch.getStartCheckpoint().timestampMs();
+    Parameters parameters = epoch.getParameters();
+    long blockCount = 4L * parameters.blockTimeoutMs() / parameters.blockIntervalMs();
+
+    assertThat(isBatchDue(blockCount, startMs)).isFalse();
+    assertThat(isBatchDue(blockCount + 1, startMs)).isEqualTo(version == 5);
+  }
+
+  private boolean isBatchDue(long blockNumber, long timestampMs) {
+    long height = epoch.getStartCheckpoint().height() + blockNumber;
+    return new MemberRecordBatch(List.of(signRecord(0, SWITCH)))
+        .isDueAt(
+            epoch,
+            new Checkpoint(
+                epoch.getNumber(), height, timestampMs, 0, Hash.ZERO, 0, Hash.ZERO, null));
   }
 
   @Test
