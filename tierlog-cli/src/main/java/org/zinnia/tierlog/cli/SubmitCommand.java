@@ -140,6 +140,9 @@ final class SubmitCommand implements Callable<Integer> {
 
   private boolean hasRejection;
 
+  /** The time spent on outcomes that did not come. */
+  private long failedOutcomeWaitNs;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     clientOptions.checkMayWrite();
@@ -370,16 +373,24 @@ final class SubmitCommand implements Callable<Integer> {
         id, "saved", receipt.getIndex(), outcome, writeReceipt(writer, executed, ""), reservation);
   }
 
-  /** Returns null on a failure, which must not hide that the instruction is saved. */
+  /**
+   * Returns null on a failure, which must not hide that the instruction is saved. Failures that
+   * total half a timeout end all waiting, so one timeout does despite rounding.
+   */
   private @Nullable Receipt awaitOutcome(TierlogClient client, Receipt receipt)
       throws InterruptedException {
+    String cause = "it was not requested, since earlier outcomes have not come";
+    long startNs = System.nanoTime();
     try {
-      return client.proveOutcome(receipt).get();
+      if (failedOutcomeWaitNs < TimeUnit.SECONDS.toNanos(clientOptions.timeoutS) / 2) {
+        return client.proveOutcome(receipt).get();
+      }
     } catch (ExecutionException e) {
-      output.printProgress(
-          receipt.getId() + " is saved, but its outcome is unknown: " + e.getMessage());
-      return null;
+      failedOutcomeWaitNs += System.nanoTime() - startNs;
+      cause = e.getMessage();
     }
+    output.printProgress(receipt.getId() + " is saved, but its outcome is unknown: " + cause);
+    return null;
   }
 
   /** Returns null on a failure, which must not hide what became of the instruction. */
