@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.client;
 
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
@@ -36,6 +37,33 @@ final class CursorCheck {
         throw new DiscardedCursorException(cursor, keptLogSize, latestTerm);
       }
     }
+  }
+
+  /**
+   * Throws {@link DiscardedCursorException} if the read of {@code cursor} has failed with {@code
+   * error} because it is pruned, and a plan may also have discarded what precedes it. A consumer
+   * that skipped to the horizon would never undo that. The position of a pruned batch is unknown,
+   * but not above the horizon.
+   */
+  static void checkPrunedCursor(EpochChain epochs, FeedCursor cursor, Throwable error) {
+    if (cursor.term() < epochs.getLatestTerm()) {
+      boolean isIndex = cursor.batch() == 0 && cursor.offset() == 0;
+      PrunedHistoryException.findIn(error)
+          .ifPresent(
+              pruned ->
+                  checkKept(
+                      epochs, cursor, isIndex ? cursor.firstIndex() : pruned.getFirstIndex()));
+    }
+  }
+
+  /** Returns {@code read}, to whose failure {@link #checkPrunedCursor} applies. */
+  static <T> CompletableFuture<T> checkFailure(
+      EpochChain epochs, FeedCursor cursor, CompletableFuture<T> read) {
+    return read.exceptionallyCompose(
+        error -> {
+          checkPrunedCursor(epochs, cursor, error);
+          return CompletableFuture.failedFuture(error);
+        });
   }
 
   /** A term that the log has not passed through was discarded whole, from an unknown index on. */

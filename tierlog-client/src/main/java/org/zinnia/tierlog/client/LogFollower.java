@@ -216,7 +216,17 @@ public final class LogFollower implements AutoCloseable {
             _ -> {},
             error ->
                 PrunedHistoryException.findIn(error)
-                    .ifPresentOrElse(this::failPage, () -> fail(ReplicaFailure.fromError(error))));
+                    .ifPresentOrElse(
+                        this::failPruned, () -> fail(ReplicaFailure.fromError(error))));
+      }
+    }
+
+    private void failPruned(PrunedHistoryException pruned) {
+      try {
+        CursorCheck.checkPrunedCursor(cluster.getEpochs(), nextCursor, pruned);
+        failPage(pruned);
+      } catch (DiscardedCursorException e) {
+        failPage(e);
       }
     }
 

@@ -59,8 +59,8 @@ public final class MemberFeed {
     long startNs = System.nanoTime();
     FeedPage previous = lastPage;
     FeedCursor cursor = previous == null ? start : previous.getNextCursor();
-    return client
-        .runForMember(member, this::requestPage)
+    return CursorCheck.checkFailure(
+            client.getCluster().getEpochs(), cursor, client.runForMember(member, this::requestPage))
         .thenApply(
             page -> {
               CursorCheck.checkKept(

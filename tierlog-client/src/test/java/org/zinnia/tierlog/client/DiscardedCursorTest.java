@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
@@ -18,6 +20,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.state.EventPage;
 import org.zinnia.tierlog.protocol.state.FeedBatch;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
@@ -127,6 +130,43 @@ class DiscardedCursorTest extends ClientTestBase {
       assertThat(catchThrowable(() -> client.readEvents(0, nextBatch).join()))
           .hasCauseInstanceOf(DiscardedCursorException.class);
     }
+  }
+
+  /** Bug 1385. A consumer that only skips to the horizon would keep the discarded entries. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void anOpenFollowerReportsAPlanBeforeItReportsPruning(int firstIndex) throws Exception {
+    restartWithRetention(60);
+    takeBackup();
+    commitPayments(2);
+    TierlogClient client = connectFifoClient();
+    LogFollower follower = client.follow(firstIndex);
+    cluster.resumeLog(backup, 7, 0);
+    commitPayments(4);
+    cluster.pruneHistory();
+
+    assertThat(getRootCause(catchThrowable(() -> follower.readNextPage().join())))
+        .isInstanceOf(
+            firstIndex == 2 ? PrunedHistoryException.class : DiscardedCursorException.class);
+  }
+
+  @Test
+  void aPrunedBatchOfAnEarlierTermIsDiscardedUnlessThePlanHasKeptTheHorizon() {
+    cluster.resumeLog(backup, 7, 0);
+    commitPayments(4);
+    EpochChain epochs = connectFifoClient().getCluster().getEpochs();
+
+    assertThat(explainPruning(epochs, "0:1:0", 2)).isInstanceOf(PrunedHistoryException.class);
+    assertThat(explainPruning(epochs, "0:1:0", 3)).isInstanceOf(DiscardedCursorException.class);
+    assertThat(explainPruning(epochs, "0:1:0@7", 3)).isInstanceOf(PrunedHistoryException.class);
+  }
+
+  private static Throwable explainPruning(EpochChain epochs, String cursor, long horizonIndex) {
+    CompletableFuture<Void> read =
+        CompletableFuture.failedFuture(
+            new PrunedHistoryException("a batch", FeedCursor.createAtIndex(horizonIndex), 0, 0));
+    return getRootCause(
+        catchThrowable(CursorCheck.checkFailure(epochs, FeedCursor.parse(cursor), read)::join));
   }
 
   private String findRestartCursor(Reader reader, String cursor) {

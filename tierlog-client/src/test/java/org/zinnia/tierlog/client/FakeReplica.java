@@ -354,6 +354,10 @@ final class FakeReplica extends LogGrpc.LogImplBase {
     if (!admitCall(responses)) {
       return;
     }
+    if (horizon != null && request.getFirstIndex() < horizon.summary.logSize()) {
+      responses.onError(Status.OUT_OF_RANGE.asRuntimeException());
+      return;
+    }
     if (behavior == Behavior.TRICKLING) {
       Snapshot snapshot = getSnapshot();
       for (long index = request.getFirstIndex();
