@@ -7,6 +7,6 @@ If both had a governance record with one number, it crashed instead.
 
 **Fix.** The comparison ends at a boundary that `EpochChain.isMixed` finds to be of another log. The sender is not reported, since a correct one can meet a discarded epoch of the receiver. `RetainedBoundaries` stores no mixed chain.
 
-**Test.** `DiscardedLogTest.aNoticeWithBoundariesOfTwoLogsDoesNotRestartANewDisk`, which ended with that crash before the fix. The tester's script was not rerun, and the change to `RetainedBoundaries` has no test.
+**Test.** `DiscardedLogTest.aNoticeWithBoundariesOfTwoLogsDoesNotRestartANewDisk`, which ended with that crash before the fix. `RetainedBoundariesTest` fails without the change to that class. The tester's script was not rerun.
 
 **What remains,** by reading. A stalled replica also fetches boundaries through the client API, where a discarded one still costs a restart. Two records with one number from a plan of release 0.2.0 have one term, so a notice with both still crashes it.
