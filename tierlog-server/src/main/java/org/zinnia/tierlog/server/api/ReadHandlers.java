@@ -107,9 +107,10 @@ final class ReadHandlers {
 
   LookUpResponse lookUpInstruction(LookUpRequest request, Scope scope)
       throws InterruptedException, StatusException {
+    long minIndex = checkCounter("min_index", request.getMinIndex());
+    awaitMember(request.getMember(), 0, minIndex, scope);
     StreamId stream = parseStream(request.getMember(), request.getStream());
     long sequence = checkCounter("sequence", request.getSequence());
-    long minIndex = checkCounter("min_index", request.getMinIndex());
     scope.awaitCertificate(0, minIndex);
     Optional<LocatedRun> found = scope.readStore(() -> proofs.locateRun(stream, sequence));
     if (found.isEmpty()) {
@@ -136,12 +137,12 @@ final class ReadHandlers {
   GetNextSequencesResponse getNextSequences(GetNextSequencesRequest request, Scope scope)
       throws InterruptedException, StatusException {
     checkField("number of streams", request.getStreamsCount(), 0, Limits.MAX_STREAMS_PER_MEMBER);
+    long minIndex = checkCounter("min_index", request.getMinIndex());
+    awaitMember(request.getMember(), 0, minIndex, scope);
     List<StreamId> streams = new ArrayList<>();
     for (int stream : request.getStreamsList()) {
       streams.add(parseStream(request.getMember(), stream));
     }
-    long minIndex = checkCounter("min_index", request.getMinIndex());
-    findMember(request.getMember());
     GetNextSequencesResponse.Builder response = GetNextSequencesResponse.newBuilder();
     CertifiedState state = minIndex > 0 ? scope.awaitState(minIndex, minIndex) : null;
     StreamCountersProof counters =
@@ -289,19 +290,17 @@ final class ReadHandlers {
 
   StateResponse getBalance(GetBalanceRequest request, Scope scope)
       throws InterruptedException, StatusException {
-    int accountCount = findMember(request.getMember()).accountCount();
+    long minIndex = checkCounter("min_index", request.getMinIndex());
+    long minHeight = checkCounter("min_height", request.getMinHeight());
+    int accountCount = awaitMember(request.getMember(), minHeight, minIndex, scope).accountCount();
     boolean provesAbsence =
         epochs.getLatestEpoch().getConfiguration().version() >= ProtocolVersion.APPLICATIONS;
     checkField(
         "account", request.getAccount(), 0, provesAbsence ? Integer.MAX_VALUE : accountCount - 1);
-    long minIndex = checkCounter("min_index", request.getMinIndex());
     int lastAccount = Math.max(request.getAccount(), request.getLastAccount());
     AccountRange range = new AccountRange(request.getMember(), request.getAccount(), lastAccount);
     return proveState(
-        scope,
-        minIndex,
-        request.getMinHeight(),
-        snapshot -> SettlementLedger.proveAccounts(snapshot, range));
+        scope, minIndex, minHeight, snapshot -> SettlementLedger.proveAccounts(snapshot, range));
   }
 
   StateResponse queryState(QueryStateRequest request, Scope scope)
@@ -314,13 +313,14 @@ final class ReadHandlers {
 
   StateResponse readEvents(ReadEventsRequest request, Scope scope)
       throws InterruptedException, StatusException {
-    findMember(request.getMember());
     checkCounter("first_batch", request.getFirstBatch());
     checkCounter("first_index", request.getFirstIndex());
     checkField("event_offset", request.getEventOffset(), 0, FeedBatch.MAX_BYTES);
     long endIndex = checkCounter("end_index", request.getEndIndex());
     long minIndex = checkCounter("min_index", request.getMinIndex());
-    scope.awaitStateHeight(checkCounter("min_height", request.getMinHeight()));
+    long minHeight = checkCounter("min_height", request.getMinHeight());
+    awaitMember(request.getMember(), minHeight, minIndex, scope);
+    scope.awaitStateHeight(minHeight);
     CertifiedState state = scope.awaitState(minIndex, minIndex);
     scope.awaitTurn();
     FeedProver.Page page =
@@ -387,14 +387,19 @@ final class ReadHandlers {
     return response.build();
   }
 
-  private Member findMember(int member) throws StatusException {
+  /** A block up to {@code minHeight} or {@code minIndex} may add an unknown {@code member}. */
+  private Member awaitMember(int member, long minHeight, long minIndex, Scope scope)
+      throws InterruptedException, StatusException {
+    if ((minHeight > 0 || minIndex > 0)
+        && member >= epochs.getLatestEpoch().getConfiguration().memberships().size()) {
+      scope.awaitCertificate(minHeight, minIndex);
+    }
     Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     checkField("member", member, 0, configuration.memberships().size() - 1);
     return configuration.getMember(member);
   }
 
-  private StreamId parseStream(int member, int stream) throws StatusException {
-    findMember(member);
+  private static StreamId parseStream(int member, int stream) throws StatusException {
     checkField("stream", stream, 0, Limits.MAX_STREAMS_PER_MEMBER - 1);
     return new StreamId(member, stream);
   }

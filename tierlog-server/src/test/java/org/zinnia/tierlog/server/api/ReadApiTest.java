@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,7 @@ import org.zinnia.tierlog.protocol.api.LogGrpc;
 import org.zinnia.tierlog.protocol.api.LookUpRequest;
 import org.zinnia.tierlog.protocol.api.LookUpResponse;
 import org.zinnia.tierlog.protocol.api.RangeResponse;
+import org.zinnia.tierlog.protocol.api.ReadEventsRequest;
 import org.zinnia.tierlog.protocol.api.ReadRangeRequest;
 import org.zinnia.tierlog.protocol.api.StateResponse;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -343,6 +345,37 @@ class ReadApiTest {
             stub.getBoundaries(GetBoundariesRequest.newBuilder().setFirstEpoch(3).build())
                 .getOrderCertificatesList())
         .isEmpty();
+  }
+
+  /** Bug 1401: a block that the replica lacks may have added the member. */
+  @Test
+  void aReplicaBehindTheFloorDoesNotCallAnUnknownMemberInvalid() throws IOException {
+    try (ApiFixture lagging = new ApiFixture(new ApiLimits(8, 8, 1, 1, 50))) {
+      LogGrpc.LogBlockingStub laggingStub = lagging.createBlockingStub(CLIENT);
+      GetBalanceRequest.Builder balance = GetBalanceRequest.newBuilder().setMember(4);
+      ReadEventsRequest.Builder events = ReadEventsRequest.newBuilder().setMember(4);
+      List<ThrowingCallable> calls =
+          List.of(
+              () -> laggingStub.getBalance(balance.clone().setMinHeight(1).build()),
+              () -> laggingStub.getBalance(balance.clone().setMinIndex(1).build()),
+              () -> laggingStub.readEvents(events.clone().setMinHeight(1).build()),
+              () -> laggingStub.readEvents(events.clone().setMinIndex(1).build()),
+              () ->
+                  laggingStub.lookUp(
+                      LookUpRequest.newBuilder().setMember(4).setMinIndex(1).build()),
+              () ->
+                  laggingStub.getNextSequences(
+                      GetNextSequencesRequest.newBuilder()
+                          .setMember(4)
+                          .addStreams(0)
+                          .setMinIndex(1)
+                          .build()));
+
+      calls.forEach(call -> assertFailsWith(Code.UNAVAILABLE, "a committed checkpoint", call));
+
+      lagging.commitBlock(CLUSTER.signBundle(1, 0, PAYMENT));
+      calls.forEach(call -> assertFailsWith(Code.INVALID_ARGUMENT, "member is 4", call));
+    }
   }
 
   @Test
