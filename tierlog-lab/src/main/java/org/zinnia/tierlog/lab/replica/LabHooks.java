@@ -39,7 +39,9 @@ final class LabHooks extends Liar {
   private final TraceFile traceFile;
   private final ReplicaTracer tracer;
   private final StartupClock clock =
-      new StartupClock(Boolean.getBoolean(StartupClock.SLOW_START_PROPERTY));
+      new StartupClock(
+          Boolean.getBoolean(StartupClock.SLOW_START_PROPERTY),
+          Long.getLong(StartupClock.STEP_TIMEOUT_PROPERTY, StartupClock.NO_STEP_TIMEOUT_MS));
   private volatile ActiveFaults faults = ActiveFaults.NONE;
   private volatile long clockOffsetMs;
 
