@@ -58,6 +58,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [The last seconds of a failover](failover-tails.md)
 - [Remedies for slow failovers that were not kept](failover-attempts.md)
 - [What kept a packed lab down](packed-lab-feedback.md)
+- [A packed lab after a power cut](packed-lab-restart.md)
 - [Freshness, absence and tokens before the send](freshness.md)
 - [Gateway](gateway.md)
 - [Every instruction through the gateway](gateway-instructions.md)

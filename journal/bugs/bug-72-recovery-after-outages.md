@@ -1,7 +1,7 @@
 # Bug 72: the 5 s is missed after outages
 
 **Found by** the project's own [fault runs](../../docs/reference/fault-results.md), and a model tester's power cut. **Partly fixed.** All figures here are simulated, and predate the credits and the [view timer](../view-timer.md).
-What remains after a power cut is traced in [warm-start.md](../warm-start.md) and [fast-start.md](../fast-start.md).
+What remains after a power cut is traced in [warm-start.md](../warm-start.md), [fast-start.md](../fast-start.md) and [packed-lab-restart.md](../packed-lab-restart.md).
 
 ## The seven seeds, traced on `fff5327`
 
