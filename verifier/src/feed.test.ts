@@ -187,3 +187,18 @@ test("after a recovery plan, continues only a cursor that the plan has kept", ()
     assert.equal(verifyAfterPlan(name, `${position}@current`).events.length, 1);
   }
 });
+
+// Bug 1410. testdata/discarded-boundary/README.md describes the test data.
+test("keeps no boundary of a rejected page", () => {
+  const verifier = new FeedVerifier(readTestData("../discarded-boundary/genesis") as Genesis);
+  const page = readTestData("../discarded-boundary/page") as FeedPage;
+  const discarded = readTestData("../discarded-boundary/boundary") as { order_certificate: string };
+  const forged = { ...page, epoch_boundaries: [...page.epoch_boundaries] };
+  forged.epoch_boundaries[5] = discarded.order_certificate;
+  const request = { member: 0, cursor: "3@current" };
+
+  assert.throws(() => verifier.verifyPage(forged, request));
+  assert.doesNotThrow(() => verifier.verifyPage(page, request));
+  assert.throws(() => verifier.verifyPage(forged, request), /of another log/);
+  assert.equal(verifier.getBoundaryCount(), page.epoch_boundaries.length);
+});

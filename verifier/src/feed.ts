@@ -107,8 +107,22 @@ export class FeedVerifier {
     return this.#boundaries.length;
   }
 
-  /** Returns the first events that `request` selects, with none missing, or throws. */
+  /**
+   * Returns the first events that `request` selects, with none missing, or throws. A rejected page
+   * leaves the verifier unchanged, since its boundaries may be of a discarded log.
+   */
   verifyPage(page: FeedPage, request: FeedRequest): VerifiedFeedPage {
+    const boundaryCount = this.#boundaries.length;
+    try {
+      return this.#addBoundariesAndVerify(page, request);
+    } catch (error) {
+      this.#boundaries.length = boundaryCount;
+      this.#epochs.length = boundaryCount + 1;
+      throw error;
+    }
+  }
+
+  #addBoundariesAndVerify(page: FeedPage, request: FeedRequest): VerifiedFeedPage {
     check(page.format === FEED_PAGE_FORMAT, `format is ${page.format}`);
     check(Object.keys(page).length === FIELD_COUNT, `expected exactly ${FIELD_COUNT} fields`);
     check(
