@@ -10,4 +10,4 @@ Fixed; no release had it. **Found by** an independent model tester, by reading.
 
 **Test.** `PrunedKeysTest.aSignedKeyOfALostBlockGetsItsIndexOnceTheBlockIsRestored` failed before the fix. It has not run on real processes.
 
-**Cost.** Once in 20 s, the 410 for such a key waits for a failing look-up. During that pause a restored key gets 410 too. Not measured.
+**Cost.** Once in 20 s, the 410 for such a key waits for a failing look-up. During that pause a restored key gets 410 too. Not measured. Bug 1392 keeps another key from prolonging that.

@@ -118,7 +118,7 @@ public final class PaymentWriter {
     this.streams = streams;
     this.table = table;
     this.lookUps = new KeyLookUps(table);
-    this.unknownIndexes = new UnknownIndexes(log);
+    this.unknownIndexes = new UnknownIndexes(log, System::nanoTime);
     this.cutoffs = cutoffs;
     this.executor = executor;
     this.generation = generation;
