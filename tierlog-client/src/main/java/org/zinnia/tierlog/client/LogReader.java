@@ -48,6 +48,7 @@ final class LogReader {
   private final ClusterAccess cluster;
   private final ReplicaQueries queries;
   private final ReplicaRoute route;
+  private final RetainedHistorySearch retainedHistory;
   private final long readTimeoutMs;
   private final long commitWaitMs;
   private final long executionWaitMs;
@@ -67,6 +68,7 @@ final class LogReader {
     this.cluster = cluster;
     this.queries = new ReplicaQueries(cluster);
     this.route = new ReplicaRoute(cluster, cluster.getCredentials().member());
+    this.retainedHistory = new RetainedHistorySearch(cluster);
     this.readTimeoutMs = readTimeoutMs;
     this.commitWaitMs = cluster.getConfiguration().computeEffectiveParameters().blockTimeoutMs();
     this.executionWaitMs = EXECUTION_WAIT_BLOCK_TIMEOUTS * commitWaitMs;
@@ -96,6 +98,14 @@ final class LogReader {
 
   CompletableFuture<LogPage> readRange(long firstIndex, int maxCount) {
     return startRead(0, attempt -> queries.readRange(attempt, firstIndex, maxCount));
+  }
+
+  CompletableFuture<LogPage> readRangeAtAnyVoter(long firstIndex, int maxCount) {
+    return readRange(firstIndex, maxCount)
+        .exceptionallyCompose(
+            error ->
+                retainedHistory.retryIfPruned(
+                    error, attempt -> queries.readRange(attempt, firstIndex, maxCount)));
   }
 
   CompletableFuture<ProvenOutcomes> proveOutcome(long index) {
@@ -322,6 +332,18 @@ final class LogReader {
                     : startRead(
                         executionWaitMs,
                         attempt -> queries.proveAbsence(attempt, id, queries::lookUp)));
+  }
+
+  CompletableFuture<Optional<Receipt>> lookUpAtAnyVoter(InstructionId id) {
+    // The horizon proves that id is ordered, so a voter's denial counts as its failure.
+    return lookUp(id)
+        .exceptionallyCompose(
+            error ->
+                retainedHistory
+                    .retryIfPruned(
+                        error,
+                        attempt -> queries.lookUp(attempt, id).thenApply(Optional::orElseThrow))
+                    .thenApply(Optional::of));
   }
 
   CompletableFuture<List<Long>> getNextSequences(List<Integer> streams) {

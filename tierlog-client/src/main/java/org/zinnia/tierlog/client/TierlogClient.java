@@ -305,6 +305,14 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
+   * Like {@link #lookUp}, but asks every voter before it fails with a {@link
+   * PrunedHistoryException}, which then has the lowest horizon of those that have answered.
+   */
+  public CompletableFuture<Optional<Receipt>> lookUpAtAnyVoter(InstructionId id) {
+    return runForMember(id.member(), () -> reader.lookUpAtAnyVoter(id));
+  }
+
+  /**
    * Like {@link #lookUp} for the index of each identifier, with one call for all that share a
    * bundle.
    */
@@ -322,6 +330,13 @@ public final class TierlogClient implements AutoCloseable {
     Checks.checkRange("firstIndex", firstIndex, 0, Limits.MAX_COUNTER);
     Checks.checkRange("maxCount", maxCount, 1, Integer.MAX_VALUE);
     return runOnLoop(() -> reader.readRange(firstIndex, maxCount));
+  }
+
+  /** Like {@link #readRange}, but treats pruned history as {@link #lookUpAtAnyVoter} does. */
+  public CompletableFuture<LogPage> readRangeAtAnyVoter(long firstIndex, int maxCount) {
+    Checks.checkRange("firstIndex", firstIndex, 0, Limits.MAX_COUNTER);
+    Checks.checkRange("maxCount", maxCount, 1, Integer.MAX_VALUE);
+    return runOnLoop(() -> reader.readRangeAtAnyVoter(firstIndex, maxCount));
   }
 
   /**

@@ -125,14 +125,15 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   public CompletableFuture<LogEntry> readEntry(InstructionId id) {
     return readUntilPresent(
         "instruction " + id,
-        () -> client.lookUp(id).thenApply(receipt -> receipt.map(this::observeEntry)),
+        () -> client.lookUpAtAnyVoter(id).thenApply(receipt -> receipt.map(this::observeEntry)),
         System.nanoTime() + READ_RETRY_PERIOD.toNanos());
   }
 
   @Override
   public CompletableFuture<Optional<LogEntry>> findEntry(InstructionId id) {
     return readIfServed(
-        () -> client.lookUp(id).thenApply(receipt -> observeEntry(receipt.orElseThrow())));
+        () ->
+            client.lookUpAtAnyVoter(id).thenApply(receipt -> observeEntry(receipt.orElseThrow())));
   }
 
   @Override
@@ -153,7 +154,7 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   @Override
   public CompletableFuture<List<LogEntry>> readEntries(long firstIndex) {
     return client
-        .readRange(firstIndex, Integer.MAX_VALUE)
+        .readRangeAtAnyVoter(firstIndex, Integer.MAX_VALUE)
         .thenApply(
             page -> {
               observeTime(page.checkpoint().timestampMs());
@@ -199,27 +200,40 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
     }
     // A look-up of a lost record takes the whole timeout, and the stream's first shows as much.
     InstructionId firstId = new InstructionId(id.member(), id.stream(), 0);
-    return lookUpHorizon(firstId)
+    return extractHorizon(client.lookUp(firstId))
         // A failure shows a lost block only if it recurs after a commit. An outage shows nothing.
         .exceptionallyCompose(
             _ ->
                 refreshFloor()
-                    .thenCompose(_ -> awaitAnswer(lookUpHorizon(firstId), SECOND_READ_TIMEOUT_S))
+                    .thenCompose(
+                        _ ->
+                            awaitAnswer(
+                                extractHorizon(client.lookUp(firstId)), SECOND_READ_TIMEOUT_S))
                     .thenApply(answer -> answer.orElse(Optional.empty())))
         .thenApply(horizon -> horizon.filter(proven -> id.sequence() < proven.getFirstSequence()));
   }
 
-  /** Returns empty if a replica answers the look-up of {@code id}, and fails if none does. */
-  private CompletableFuture<Optional<PrunedHistoryException>> lookUpHorizon(InstructionId id) {
-    return client
-        .lookUp(id)
-        .handle(
-            (_, failure) ->
-                Optional.ofNullable(failure)
-                    .map(
-                        cause ->
-                            PrunedHistoryException.findIn(cause)
-                                .orElseThrow(() -> new CompletionException(cause))));
+  @Override
+  public CompletableFuture<Optional<PrunedHistoryException>> findLowestHorizonAbove(
+      InstructionId id) {
+    return findHorizonAbove(id)
+        .thenCompose(
+            horizon ->
+                horizon.isEmpty()
+                    ? CompletableFuture.completedFuture(horizon)
+                    : extractHorizon(client.lookUpAtAnyVoter(id)));
+  }
+
+  /** Returns empty if a replica answers {@code lookUp}, and fails if none does. */
+  private static CompletableFuture<Optional<PrunedHistoryException>> extractHorizon(
+      CompletableFuture<Optional<Receipt>> lookUp) {
+    return lookUp.handle(
+        (_, failure) ->
+            Optional.ofNullable(failure)
+                .map(
+                    cause ->
+                        PrunedHistoryException.findIn(cause)
+                            .orElseThrow(() -> new CompletionException(cause))));
   }
 
   @Override

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,6 +60,12 @@ public final class KeyCheckpoints {
     /** Returns the proven horizon if {@code id} is below it, and otherwise empty. */
     CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id);
 
+    /**
+     * Like {@link #findHorizonAbove}, but empty if any replica serves {@code id}, and otherwise the
+     * lowest of their horizons.
+     */
+    CompletableFuture<Optional<PrunedHistoryException>> findLowestHorizonAbove(InstructionId id);
+
     /** Returns a receipt file of an ordered instruction, which needs only the genesis. */
     CompletableFuture<Bytes> fetchReceipt(InstructionId id);
 
@@ -66,6 +74,13 @@ public final class KeyCheckpoints {
      * IllegalArgumentException}.
      */
     LogEntry verifyReceipt(Bytes receipt);
+  }
+
+  private enum SearchResult {
+    UNCLAIMED,
+    /** A file claims the records, but has supplied none. */
+    USELESS,
+    RESTORED
   }
 
   private final ReceiptAccess log;
@@ -88,7 +103,7 @@ public final class KeyCheckpoints {
     this.member = member;
     this.table = table;
     this.directory = directory;
-    this.prunedKeys = new PrunedKeyRecovery(log, member, table);
+    this.prunedKeys = new PrunedKeyRecovery(log, member, table, ConcurrentHashMap.newKeySet());
   }
 
   /** Returns whether the last attempt to write a checkpoint has failed, or is overdue. */
@@ -198,7 +213,7 @@ public final class KeyCheckpoints {
    * blocks.
    */
   Optional<KeyGap> findGap(InstructionId missingId) {
-    return log.findHorizonAbove(missingId)
+    return log.findLowestHorizonAbove(missingId)
         .join()
         .map(horizon -> KeyGap.fromHorizon(missingId, horizon));
   }
@@ -238,27 +253,56 @@ public final class KeyCheckpoints {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the previous key table: " + e, e);
     }
-    if (!search.isDone()) {
+    return restoreClaimedFile(gap::isReducedBy, writer) == SearchResult.RESTORED;
+  }
+
+  /**
+   * Takes the indexes that signed keys lack from a checkpoint of a gateway that has read their
+   * records, and returns whether the table may have changed.
+   */
+  boolean tryRestoreIndexes(CheckpointSource writer) {
+    Set<InstructionId> ids = prunedKeys.unindexedIds();
+    if (ids.isEmpty()
+        || restoreClaimedFile(summary -> ids.stream().anyMatch(summary::hasReadRecord), writer)
+            == SearchResult.UNCLAIMED) {
       return false;
+    }
+    ids.clear();
+    return true;
+  }
+
+  /** Ends {@link #tryRestoreIndexes} for the present keys, which own checkpoints will claim too. */
+  void clearUnindexedIds() {
+    prunedKeys.unindexedIds().clear();
+  }
+
+  /** A directory that fails or hangs has no file. */
+  private SearchResult restoreClaimedFile(
+      Predicate<TableSummary> isUseful, CheckpointSource writer) {
+    if (!search.isDone()) {
+      return SearchResult.UNCLAIMED;
     }
     search =
         CompletableFuture.supplyAsync(
-            () -> searchFile(gap::isReducedBy, writer),
+            () -> searchFile(isUseful, writer),
             task -> Thread.ofPlatform().name("gateway-checkpoint-search").daemon().start(task));
     try {
       boolean isClaimed =
           Boolean.TRUE.equals(Uninterruptibles.getUninterruptibly(search, SEARCH_TIMEOUT));
-      boolean isReduced = isClaimed && tryRestoreOwnFile(gap::isReducedBy, new ArrayList<>());
-      hasUselessFile = isClaimed && !isReduced;
+      boolean isRestored = isClaimed && tryRestoreOwnFile(isUseful, new ArrayList<>());
+      hasUselessFile = isClaimed && !isRestored;
       hasSearchFailed = false;
-      return isReduced;
+      if (isRestored) {
+        return SearchResult.RESTORED;
+      }
+      return isClaimed ? SearchResult.USELESS : SearchResult.UNCLAIMED;
     } catch (ExecutionException | TimeoutException | IOException e) {
       if (!hasSearchFailed) {
         LOGGER.log(
             System.Logger.Level.WARNING, "cannot search the checkpoints for lost keys: " + e);
       }
       hasSearchFailed = true;
-      return false;
+      return SearchResult.UNCLAIMED;
     }
   }
 

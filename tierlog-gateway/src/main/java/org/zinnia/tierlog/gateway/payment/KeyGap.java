@@ -27,8 +27,13 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * @param ranges disjoint
  * @param prefixesByIndex the prefixes that records have announced
+ * @param droppedPrefixes those whose record a recovery plan may have dropped, each with an index
+ *     below which no record has it. They are not announced, since a successor may lack them
  */
-public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String> prefixesByIndex)
+public record KeyGap(
+    List<SkippedRange> ranges,
+    ImmutableSortedMap<Long, String> prefixesByIndex,
+    Map<String, Long> droppedPrefixes)
     implements Encodable {
   /** That of the first two groups of a UUID with their hyphens, so that a UETR can have it. */
   static final int PREFIX_LENGTH = 14;
@@ -72,6 +77,12 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
 
   public KeyGap {
     ranges = List.copyOf(ranges);
+    droppedPrefixes = ImmutableSortedMap.copyOf(droppedPrefixes);
+  }
+
+  /** Creates a gap without dropped prefixes. */
+  public KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String> prefixesByIndex) {
+    this(ranges, prefixesByIndex, Map.of());
   }
 
   /** Creates a gap of each stream's records below its value in {@code endSequences}. */
@@ -116,7 +127,7 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
       GatewayRecord.parseKeyPrefix(entry.instruction())
           .ifPresent(prefix -> prefixes.put(entry.index(), prefix));
     }
-    table.setGap(new KeyGap(gap.ranges, ImmutableSortedMap.copyOf(prefixes)));
+    table.setGap(new KeyGap(gap.ranges, ImmutableSortedMap.copyOf(prefixes), gap.droppedPrefixes));
   }
 
   /** Returns the gap of the union of two tables of one log: the records that both lack. */
@@ -133,6 +144,12 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
   /** Returns whether {@code table} has read a record of this gap. */
   boolean isReducedBy(TableSummary table) {
     return retainSequences(stream -> listUnread(table, stream)).countRecords() < countRecords();
+  }
+
+  boolean containsRecord(InstructionId id) {
+    return ranges.stream()
+        .anyMatch(
+            range -> range.stream == id.stream() && range.getSequences().contains(id.sequence()));
   }
 
   /** Returns whether {@code other} has every record of this gap, and more. */
@@ -164,13 +181,22 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
     allRanges.addAll(other.ranges);
     Map<Long, String> prefixes = new HashMap<>(prefixesByIndex);
     prefixes.putAll(other.prefixesByIndex);
-    return new KeyGap(allRanges, ImmutableSortedMap.copyOf(prefixes));
+    Map<String, Long> dropped = new HashMap<>(droppedPrefixes);
+    other.droppedPrefixes.forEach((prefix, index) -> dropped.merge(prefix, index, Math::max));
+    return new KeyGap(allRanges, ImmutableSortedMap.copyOf(prefixes), dropped);
   }
 
   /**
    * Returns the part below {@code endSequences}, all of whose records are below {@code endIndex}.
+   *
+   * @param termEndIndex below it, the resumed log has the same records as this gap's
    */
-  KeyGap truncateTo(Map<Long, Long> endSequences, long endIndex) {
+  KeyGap truncateTo(Map<Long, Long> endSequences, long endIndex, long termEndIndex) {
+    // A second plan leaves the table in use if it keeps endIndex, so no bound may exceed that.
+    long maxIndex = Math.min(endIndex, termEndIndex);
+    Map<String, Long> dropped = new HashMap<>();
+    droppedPrefixes.forEach((prefix, index) -> dropped.put(prefix, Math.min(index, maxIndex)));
+    prefixesByIndex.tailMap(endIndex).values().forEach(prefix -> dropped.put(prefix, maxIndex));
     return new KeyGap(
         retainSequences(
                 stream ->
@@ -187,7 +213,8 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
                         Math.min(range.endIndex, endIndex),
                         range.endTimeMs))
             .toList(),
-        prefixesByIndex.headMap(endIndex));
+        prefixesByIndex.headMap(endIndex),
+        dropped);
   }
 
   /**
@@ -209,7 +236,8 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
                         range.endIndex,
                         DatedKeys.MAX_TIME_MS))
             .toList(),
-        prefixesByIndex);
+        prefixesByIndex,
+        droppedPrefixes);
   }
 
   /** Returns an index above that of each skipped record. */
@@ -229,7 +257,10 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
    */
   public boolean mayHoldKey(String key, boolean isMessage) {
     return (isMessage || !DatedKeys.isInFuture(key, endTimeMs()))
-        && getValidPrefixes().values().stream().noneMatch(key::startsWith);
+        && getValidPrefixes().values().stream().noneMatch(key::startsWith)
+        && droppedPrefixes.entrySet().stream()
+            .noneMatch(
+                prefix -> key.startsWith(prefix.getKey()) && prefix.getValue() >= endIndex());
   }
 
   /** Returns a prefix that makes any key new, or empty until a writer has ordered one. */
@@ -248,9 +279,17 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
                 decoder.readList(
                     Short.MAX_VALUE,
                     in -> Map.entry(in.readLong(), in.readString(PREFIX_LENGTH)))));
-    return decoder.hasRemaining()
-        ? new KeyGap(decoder.readList(Short.MAX_VALUE, SkippedRange::decode), hull.prefixesByIndex)
-        : hull;
+    if (!decoder.hasRemaining()) {
+      return hull;
+    }
+    return new KeyGap(
+        decoder.readList(Short.MAX_VALUE, SkippedRange::decode),
+        hull.prefixesByIndex,
+        decoder.hasRemaining()
+            ? ImmutableSortedMap.copyOf(
+                decoder.readList(
+                    Short.MAX_VALUE, in -> Map.entry(in.readString(PREFIX_LENGTH), in.readLong())))
+            : Map.of());
   }
 
   @Override
@@ -264,6 +303,11 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
             prefixesByIndex.entrySet(),
             (out, prefix) -> out.writeLong(prefix.getKey()).writeString(prefix.getValue()))
         .writeList(ranges, Encoder::write);
+    if (!droppedPrefixes.isEmpty()) {
+      encoder.writeList(
+          droppedPrefixes.entrySet(),
+          (out, prefix) -> out.writeString(prefix.getKey()).writeLong(prefix.getValue()));
+    }
   }
 
   private ImmutableSortedMap<Long, String> getValidPrefixes() {
@@ -292,7 +336,7 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
         }
       }
     }
-    return new KeyGap(shared, prefixesByIndex);
+    return new KeyGap(shared, prefixesByIndex, droppedPrefixes);
   }
 
   private KeyGap retainSequences(LongFunction<RangeSet<Long>> sequencesByStream) {
@@ -300,7 +344,8 @@ public record KeyGap(List<SkippedRange> ranges, ImmutableSortedMap<Long, String>
         ranges.stream()
             .flatMap(range -> range.intersectWith(sequencesByStream.apply(range.stream)))
             .toList(),
-        prefixesByIndex);
+        prefixesByIndex,
+        droppedPrefixes);
   }
 
   private RangeSet<Long> listSkipped(long stream) {

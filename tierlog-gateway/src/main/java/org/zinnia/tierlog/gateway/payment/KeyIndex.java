@@ -161,6 +161,9 @@ public final class KeyIndex {
             continue;
           }
         }
+        if (checkpoints.isPresent() && checkpoints.get().tryRestoreIndexes(writer)) {
+          continue;
+        }
         // They may have had the keys of a gap that a checkpoint has brought.
         table.deletePreviousTables();
         return;
@@ -366,6 +369,7 @@ public final class KeyIndex {
     // This makes the update verify the table, even if the sequences have not changed.
     isUpToDate = false;
     updateTable();
+    checkpoints.ifPresent(KeyCheckpoints::clearUnindexedIds);
     TableAnchor.checkTerm(log, generation.logTerm());
     PaymentWriter writer =
         new PaymentWriter(log, writableStreams, generation, table, cutoffs, executor);

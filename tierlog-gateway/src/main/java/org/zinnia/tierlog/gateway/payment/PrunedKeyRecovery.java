@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.client.InstructionId;
@@ -16,13 +17,19 @@ import org.zinnia.tierlog.client.PrunedHistoryException;
  * Restores the keys of pruned records from copies that are no table of the present log: the keys
  * that this gateway stored before it signed them, and tables of a log that a recovery plan has
  * truncated. The methods block.
+ *
+ * @param unindexedIds takes the identifier of each row that is added without its index
  */
-record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyTable table) {
+record PrunedKeyRecovery(
+    KeyCheckpoints.ReceiptAccess log,
+    int member,
+    RocksKeyTable table,
+    Set<InstructionId> unindexedIds) {
   private static final Logger LOGGER = System.getLogger(PrunedKeyRecovery.class.getName());
 
   /** Returns whether the table now covers {@code missingId}, its next record of that stream. */
   boolean tryRestore(InstructionId missingId) throws IOException {
-    PrunedHistoryException horizon = log.findHorizonAbove(missingId).join().orElse(null);
+    PrunedHistoryException horizon = log.findLowestHorizonAbove(missingId).join().orElse(null);
     return horizon != null
         && (tryRestoreSignedKeys(missingId, horizon)
             || tryRestorePreviousTable(summary -> summary.coversRecord(missingId)));
@@ -104,6 +111,7 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
         InstructionId id = new InstructionId(member, bundle.stream(), sequence);
         SavedPayment saved = new SavedPayment(id, SavedPayment.UNKNOWN_INDEX, key.digest());
         rows.add(new KeyTable.Row(key.key(), saved, key.isMessage()));
+        unindexedIds.add(id);
       }
     }
     return rows;
@@ -148,6 +156,7 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
     if (sharedId.isEmpty()) {
       return false;
     }
+    long sharedEndIndex = endIndex;
     TableSummary shared =
         new TableSummary(
             other.owner(),
@@ -155,7 +164,11 @@ record PrunedKeyRecovery(KeyCheckpoints.ReceiptAccess log, int member, RocksKeyT
             other.writeCount(),
             other.cutoffMs(),
             Optional.of(TableAnchor.forPrunedRecord(log, sharedId.get(), endIndex)),
-            other.gap().map(gap -> gap.truncateTo(endSequences, truncated.getEndIndex())));
+            other
+                .gap()
+                .map(
+                    gap ->
+                        gap.truncateTo(endSequences, sharedEndIndex, truncated.getTermEndIndex())));
     if (!isUseful.test(shared)) {
       return false;
     }

@@ -39,6 +39,11 @@ record TableSummary(
     return id.sequence() < getNextSequence(id.stream());
   }
 
+  /** Like {@link #coversRecord}, but false for a skipped record. */
+  boolean hasReadRecord(InstructionId id) {
+    return coversRecord(id) && gap.stream().noneMatch(skipped -> skipped.containsRecord(id));
+  }
+
   long getNextSequence(int stream) {
     return nextSequences.getOrDefault((long) stream, 0L);
   }

@@ -12,7 +12,9 @@ final class TruncatedTable {
   private final TableSummary summary;
   private final long termEndIndex;
 
-  /** By stream, the sequence after the last row that its index proves to be kept. */
+  /**
+   * By stream, the sequence after the last row or skipped record that its index proves to be kept.
+   */
   private final Map<Integer, Long> keptRowEnds = new HashMap<>();
 
   private final NavigableMap<Long, WriterStart> starts = new TreeMap<>();
@@ -46,6 +48,7 @@ final class TruncatedTable {
         row -> table.addRow(RowCodec.decodeValue(member, row.value().toArray())))) {
       return null;
     }
+    summary.gap().ifPresent(gap -> gap.ranges().forEach(table::addSkippedRange));
     // The fingerprint is ordered with the first start record, so a plan may have discarded both.
     WriterStart firstStart = table.starts.get(0L);
     if ((firstStart == null || firstStart.isKeptIn(log))
@@ -67,6 +70,11 @@ final class TruncatedTable {
         rows.tryReadRows(
             row -> table.addRowOf(start, RowCodec.decodeValue(member, row.value().toArray())));
     return isIntact ? table : null;
+  }
+
+  /** Returns an index below which the resumed log is the table's. */
+  long getTermEndIndex() {
+    return termEndIndex;
   }
 
   /** Returns an index above that of every shared record. */
@@ -111,6 +119,12 @@ final class TruncatedTable {
   private void addRow(SavedPayment row) {
     WriterStart.parseRow(row).ifPresent(start -> starts.put(start.sequence(), start));
     keepIfBelow(termEndIndex, row);
+  }
+
+  private void addSkippedRange(KeyGap.SkippedRange range) {
+    if (range.endIndex() <= termEndIndex) {
+      keptRowEnds.merge((int) range.stream(), range.endSequence(), Math::max);
+    }
   }
 
   /** A writer's rows are of its own term, which may have ended elsewhere than the table's. */

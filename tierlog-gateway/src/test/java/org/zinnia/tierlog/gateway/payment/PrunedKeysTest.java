@@ -137,6 +137,103 @@ class PrunedKeysTest {
     assertThat(previous).doesNotExist();
   }
 
+  /** Bug 1391. The later writer's start record is retained, or is pruned too. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aCheckpointSuppliesTheIndexOfASignedKey(boolean isStartPruned, boolean isCopied)
+      throws IOException {
+    PrunedModelProcess killed = openProcess("a").takeOver();
+    var _ = killed.submitPayment("pending");
+    killed.resendBundles();
+    killed.close();
+    long index = log.entries.getLast().index();
+    PrunedModelProcess later = openProcess("b").takeOver();
+    later.writeCheckpoint();
+    LongStream.rangeClosed(0, isStartPruned ? log.entries.size() - 1 : index)
+        .forEach(log.lostIndexes::add);
+
+    PrunedModelProcess restarted = openProcess("a", isCopied ? "a" : "b");
+    if (isCopied) {
+      if (!isStartPruned) {
+        restarted.keys.updateTable();
+      }
+      restarted.keys.updateTable(later.checkpoints.getSource());
+    }
+    restarted.takeOver();
+
+    assertThat(restarted.savePayment("pending")).isEqualTo(REPLAYED);
+    assertThat(restarted.writer.findPayment("pending").orElseThrow().join().index())
+        .isEqualTo(index);
+    assertThat(restarted.savePayment("new")).isEqualTo(SAVED);
+    assertThat(log.listPaidKeys()).containsExactly("pending", "new");
+  }
+
+  /** Bug 1393. */
+  @ParameterizedTest
+  @CsvSource({"table, false", "checkpoints, false", "table, true", "checkpoints, true"})
+  void aKeyUnderAPrefixThatAPlanHasDroppedIsPaidOnce(String survivor, boolean isPrunedAfterPlan)
+      throws IOException {
+    String prefix = dropKeyPrefix();
+    if (isPrunedAfterPlan) {
+      pruneLog();
+    }
+
+    PrunedModelProcess resumed =
+        (survivor.equals("table") ? openProcess("b", "c") : openProcess("c", "b")).takeOver();
+    resumed.writer.runMaintenance();
+    resumed.drainSubmissions();
+    resumed.close();
+    resumed = openProcess(survivor.equals("table") ? "b" : "c").takeOver();
+
+    assertThat(resumed.savePayment(prefix + "dropped")).isEqualTo(SAVED);
+    assertThat(resumed.savePayment(prefix + "dropped")).isEqualTo(REPLAYED);
+    assertThat(resumed.savePayment("lost")).isEqualTo(OUTCOME_UNKNOWN);
+    // Only an ordered prefix holds at every successor.
+    assertThat(resumed.keys.getGap().orElseThrow().findPrefix().orElseThrow()).isNotEqualTo(prefix);
+    assertThat(log.listPaidKeys()).containsExactly("lost", prefix + "dropped");
+  }
+
+  /** Bug 1393. Gateway "a" has no gap, so it accepts any key. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aDroppedPrefixDoesNotHoldForSkippedRecordsOfTheResumedLog(
+      boolean isRestoredFirst, boolean hasSecondPlan) throws IOException {
+    String prefix = dropKeyPrefix();
+    int backupSize = log.entries.size();
+    if (isRestoredFirst) {
+      PrunedModelProcess standby = openProcess("b");
+      standby.keys.updateTable();
+      standby.close();
+    }
+    if (hasSecondPlan) {
+      log.truncateLog(backupSize);
+    }
+    assertThat(openProcess("a").takeOver().savePayment(prefix + "dropped")).isEqualTo(SAVED);
+    pruneLog();
+    PrunedModelProcess resumed = openProcess("b");
+
+    resumed.keys.updateTable(Duration.ZERO);
+
+    assertThat(resumed.takeOver().savePayment(prefix + "dropped")).isEqualTo(OUTCOME_UNKNOWN);
+    assertThat(log.listPaidKeys()).containsExactly("lost", prefix + "dropped");
+  }
+
+  /** Returns the prefix of gateway "b", whose record and payment a plan has dropped. */
+  private String dropKeyPrefix() throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("lost")).isEqualTo(SAVED);
+    first.close();
+    pruneLog();
+    int backupSize = log.entries.size();
+    PrunedModelProcess second = takeOverWithGap("b");
+    String prefix = second.keys.getGap().orElseThrow().findPrefix().orElseThrow();
+    assertThat(second.savePayment(prefix + "dropped")).isEqualTo(SAVED);
+    second.writeCheckpoint();
+    second.close();
+    log.truncateLog(backupSize);
+    return prefix;
+  }
+
   /** Bug 1262. */
   @Test
   void aSignedKeyOfALostBlockGetsItsIndexOnceTheBlockIsRestored() throws IOException {

@@ -127,6 +127,12 @@ final class PrunedModelProcess extends ModelProcess
   }
 
   @Override
+  public CompletableFuture<Optional<PrunedHistoryException>> findLowestHorizonAbove(
+      InstructionId id) {
+    return findHorizonAbove(id);
+  }
+
+  @Override
   public CompletableFuture<Bytes> fetchReceipt(InstructionId id) {
     LogEntry entry = modelLog.getStream(id.stream()).get((int) id.sequence());
     RECEIPTS.add(entry);
