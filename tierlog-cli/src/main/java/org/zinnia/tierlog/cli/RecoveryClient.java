@@ -74,14 +74,19 @@ final class RecoveryClient {
     this.epoch = epoch;
     this.boundaries = context.getEpochs().getBoundaries(epoch.getNumber());
     Configuration configuration = epoch.getConfiguration();
-    Configuration offered = BoundaryOffers.fetchOfferedConfiguration(context.getEpochs());
+    List<Integer> knownNodes =
+        BoundaryOffers.fetchKnownConfigurations(context.getEpochs()).stream()
+            .flatMap(known -> known.listNodes().stream())
+            .distinct()
+            .toList();
     this.unlistedNodes =
-        offered.listNodes().stream()
+        knownNodes.stream()
             .filter(node -> !configuration.hasNode(node) && !loss.ignoredFollowers.contains(node))
             .toList();
     for (int node : loss.ignoredFollowers) {
       Checks.checkArgument(
-          (configuration.hasNode(node) || offered.hasNode(node)) && !configuration.isVoter(node),
+          (configuration.hasNode(node) || knownNodes.contains(node))
+              && !configuration.isVoter(node),
           "--ignore-observer is %d, expected the id of a standby, an observer or a learner of epoch %d",
           node,
           epoch.getNumber());
@@ -275,13 +280,24 @@ final class RecoveryClient {
     return fields;
   }
 
+  /** Returns how many voters report a trusted disk. */
+  int countTrustedDisks() throws IOException {
+    return (int)
+        callReplicas(epoch.getValidators().getMembers(), _ -> RecoverRequest.getDefaultInstance())
+            .values()
+            .stream()
+            .filter(RecoveryReport::isDiskTrusted)
+            .count();
+  }
+
   /** Returns once a nonce of this client has committed. Nothing proves a replica's report. */
-  void checkLogCommits(String errorSuffix) throws IOException {
+  void checkLogCommits(String errorPrefix, String errorSuffix) throws IOException {
     try {
       client.refreshFloor().join();
     } catch (CompletionException e) {
       throw new IOException(
-          "a quorum reports a trusted disk, but the log gives no proof of freshness. It may still resume: "
+          errorPrefix
+              + ", but the log gives no proof of freshness. It may still resume: "
               + ErrorReporter.findRootCause(e).getMessage()
               + errorSuffix,
           e);

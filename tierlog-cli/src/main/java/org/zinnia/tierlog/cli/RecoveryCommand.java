@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.NamedProcess;
@@ -55,6 +56,25 @@ final class RecoveryCommand {
       }
     }
     return epochs.getLatestEpoch();
+  }
+
+  /**
+   * Returns the plan in {@code file} if the latest epoch of {@code epochs} is of its term, whose
+   * boundary has thus committed. Otherwise {@link #readPlan} must check the file.
+   */
+  static Optional<RecoveryPlan> findCompletedPlan(Path file, EpochChain epochs) throws IOException {
+    Epoch latest = epochs.getLatestEpoch();
+    RecoveryPlanFile content = RecoveryPlanFile.FORMAT.read(file);
+    try {
+      return Optional.of(Decoder.decodeAll(content.plan(), RecoveryPlan::decode))
+          .filter(
+              plan ->
+                  content.clusterId().equals(latest.getClusterId())
+                      && plan.engine().epoch() < latest.getNumber()
+                      && plan.term() == latest.getTerm().number());
+    } catch (DecodeException _) {
+      return Optional.empty();
+    }
   }
 
   /**

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,9 +38,19 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
       Epoch epoch =
           RecoveryCommand.fetchEpoch(planFile, context.getEpochs(), client.epochOptions, loss);
       RecoveryClient replicas = new RecoveryClient(client, context, epoch, loss);
-      RecoveryCommand.CheckedPlan checked =
-          RecoveryCommand.readPlan(
-              planFile, context.getEpochs().copyUntil(epoch.getNumber()), loss);
+      EpochChain epochs = context.getEpochs().copyUntil(epoch.getNumber());
+      RecoveryPlan completed = RecoveryCommand.findCompletedPlan(planFile, epochs).orElse(null);
+      if (completed != null) {
+        // The replicas no longer need the plan, so it is not sent.
+        var _ =
+            assembleCertificate(
+                epochs.getEpoch(completed.engine().epoch()).getValidators(), completed);
+        replicas.checkLogCommits(
+            "the recovery plan's term has begun", ". A later loss of disks needs a new plan");
+        printResult(new Result(replicas.countTrustedDisks()));
+        return ExitCodes.SUCCESS;
+      }
+      RecoveryCommand.CheckedPlan checked = RecoveryCommand.readPlan(planFile, epochs, loss);
       RecoveryCertificate certificate = assembleCertificate(epoch.getValidators(), checked.plan());
       String errorSuffix =
           checked.summary().absentPromotedSites().isEmpty()
@@ -56,13 +67,16 @@ final class RecoverySubmitCommand extends QuorumSubmitCommand {
         replicas.checkNextKeys(certificate);
       }
       Result result = new Result(submitUntilRecovered(replicas, certificate, errorSuffix));
-      replicas.checkLogCommits(errorSuffix);
-      output.printResult(
-          result,
-          () ->
-              "the log has resumed: " + result.recoveredCount() + " replicas have a trusted disk");
+      replicas.checkLogCommits("a quorum reports a trusted disk", errorSuffix);
+      printResult(result);
     }
     return ExitCodes.SUCCESS;
+  }
+
+  private void printResult(Result result) {
+    output.printResult(
+        result,
+        () -> "the log has resumed: " + result.recoveredCount() + " replicas have a trusted disk");
   }
 
   private int submitUntilRecovered(

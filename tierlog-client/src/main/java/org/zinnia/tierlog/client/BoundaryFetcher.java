@@ -87,20 +87,25 @@ public final class BoundaryFetcher {
   /**
    * Like {@link #fetchLatest}, but asks all except {@code ignoredMembers}. After a loss of disks,
    * only one may have the last boundary, so it asks standbys, observers and learners too, and the
-   * replicas of any {@link BoundaryOffers}.
+   * replicas of any {@link BoundaryOffers#fetchKnownConfigurations later configuration}.
    */
   public static boolean fetchFromAll(EpochChain epochs, Set<Integer> ignoredMembers) {
     Set<Address> askedFollowers = new HashSet<>();
     while (true) {
       boolean hasAnswers = fetchFromMembers(epochs, ignoredMembers, Goal.ALL_MEMBERS);
       Epoch latest = epochs.getLatestEpoch();
-      Configuration configuration = BoundaryOffers.fetchOfferedConfiguration(epochs);
-      boolean isOffered = !configuration.equals(latest.getConfiguration());
       var _ =
-          configuration.listNodes().stream()
-              .filter(
-                  id -> (isOffered || !configuration.isVoter(id)) && !ignoredMembers.contains(id))
-              .map(id -> configuration.getMember(id).clientAddress())
+          BoundaryOffers.fetchKnownConfigurations(epochs).stream()
+              .flatMap(
+                  configuration -> {
+                    boolean isLater = !configuration.equals(latest.getConfiguration());
+                    return configuration.listNodes().stream()
+                        .filter(
+                            id ->
+                                (isLater || !configuration.isVoter(id))
+                                    && !ignoredMembers.contains(id))
+                        .map(id -> configuration.getMember(id).clientAddress());
+                  })
               .filter(askedFollowers::add)
               .gather(
                   Gatherers.mapConcurrent(

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.protocol.api.GetBoundariesRequest;
 import org.zinnia.tierlog.protocol.api.GetBoundariesResponse;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -56,13 +57,21 @@ public final class BoundaryOffers {
         });
   }
 
-  /** Returns the latest configuration of {@code epochs} and of the offers that its voters hold. */
-  public static Configuration fetchOfferedConfiguration(EpochChain epochs) {
-    return fetchOffers(epochs).getLatestEpoch().getConfiguration();
+  /**
+   * Returns the configurations that may list a holder of later blocks than {@code epochs} shows:
+   * the latest of the offers, and that of the retained boundaries. An offer takes seconds to
+   * arrive, and a voter that was down has not retained the latest boundaries.
+   */
+  public static List<Configuration> fetchKnownConfigurations(EpochChain epochs) {
+    EpochChain offered = fetchOffers(epochs);
+    return Stream.of(offered, fetchRetainedBoundaries(epochs, offered))
+        .map(chain -> chain.getLatestEpoch().getConfiguration())
+        .distinct()
+        .toList();
   }
 
   /** Returns a copy of {@code epochs}, extended by the offers that its voters hold. */
-  public static EpochChain fetchOffers(EpochChain epochs) {
+  private static EpochChain fetchOffers(EpochChain epochs) {
     EpochChain offered = epochs.copy();
     Configuration configuration = offered.getLatestEpoch().getConfiguration();
     callMembers(
@@ -84,9 +93,13 @@ public final class BoundaryOffers {
    * replicas keep outside their data directories.
    */
   public static EpochChain fetchRetainedBoundaries(EpochChain epochs) {
+    return fetchRetainedBoundaries(epochs, fetchOffers(epochs));
+  }
+
+  private static EpochChain fetchRetainedBoundaries(EpochChain epochs, EpochChain offered) {
     EpochChain known = EpochChain.createReplaceable(epochs.getEpoch(0));
     known.adoptIfLater(epochs);
-    known.adoptIfLater(fetchOffers(epochs));
+    known.adoptIfLater(offered);
     Set<Address> asked = new HashSet<>();
     Configuration configuration = epochs.getLatestEpoch().getConfiguration();
     while (true) {
