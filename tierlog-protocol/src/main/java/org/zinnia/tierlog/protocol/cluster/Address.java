@@ -2,6 +2,7 @@ package org.zinnia.tierlog.protocol.cluster;
 
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.Objects;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -38,17 +39,15 @@ public record Address(String host, int port) implements Encodable {
   }
 
   /**
-   * Returns the target of a gRPC channel. Given only host and port, gRPC would take a host such as
-   * {@code unix} for the target's scheme.
-   *
-   * @throws IllegalStateException unless {@link #hasUriHost}
+   * Returns the target of a gRPC channel, which is valid if {@link #hasUriHost}. Given only host
+   * and port, gRPC would take a host such as {@code unix} for the target's scheme.
    */
   public String toGrpcTarget() {
-    Checks.checkState(hasUriHost(), "address %s has no valid host name", this);
     try {
-      return new URI("dns", "", "/" + parseAuthority().getHost() + ":" + port, null).toString();
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException("address " + this + " is no valid URI path", e);
+      String uriHost = Objects.requireNonNullElse(parseAuthority().getHost(), "");
+      return new URI("dns", "", "/" + uriHost + ":" + port, null).toString();
+    } catch (URISyntaxException _) {
+      return "dns:///:" + port;
     }
   }
 
