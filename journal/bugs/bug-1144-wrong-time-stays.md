@@ -39,7 +39,7 @@ The next section closes that case.
 
 **Cause.** SIGTERM deleted `clock-reference`, because an orderly restart was the documented way to confirm a step. Upgrades by hand, service managers and hopeful operators send it too.
 
-**Fix.** No stop deletes the file. An operator confirms a step by writing the current time to `confirmed-date`, which is now [bug 114](bug-114-suspended-hosts.md)'s way out.
+**Fix.** No stop deletes the file, and [it is outside the data directory](bug-1371-new-disk-confirms-clock-step.md). An operator confirms a step by writing the current time to `confirmed-date`, which is now [bug 114](bug-114-suspended-hosts.md)'s way out.
 
 | Rejected on paper | Why |
 |---|---|
@@ -65,6 +65,9 @@ Two more cases of `ClockReferenceTest`, and `GovernanceCommandsTest.aRecordIsOrd
 
 **Cost.** If nearly all replicas are stopped while their clocks are corrected by over two minutes, or while their virtual machines are paused, the log then waits as for any step, or for more than `f` files.
 While the corrected clocks are behind the log, that repeats at each restart of nearly all. Storing a confirmed offset would end this, but a mistake could then not be withdrawn.
+
+**A false promise.** The docs said that a statement can be withdrawn until a block has the new time. An independent model tester had two operators of four state a step backwards, delete their files and restart.
+The step stayed confirmed, because the other two replicas confirmed it back to them. Only the docs were corrected: more than `f` statements are final, as they are for a step forwards, which reaches a block at once.
 
 ## The repair that is not built
 

@@ -836,7 +836,12 @@ class GovernanceCommandsTest {
   private void stopHosts(List<Integer> members) throws IOException {
     for (int member : members) {
       cluster.stopReplica(member);
-      Files.deleteIfExists(cluster.getDataDirectory(member).resolve(ClockReferenceFile.NAME));
+      ClockReferenceFile.deleteFiles(
+          new ReplicaConfig(
+              member,
+              cluster.getGenesisFile(),
+              cluster.getKeyDirectory(member),
+              cluster.getDataDirectory(member)));
     }
   }
 }

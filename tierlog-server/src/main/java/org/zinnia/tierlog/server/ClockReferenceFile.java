@@ -4,43 +4,78 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.core.service.ClockMonitor;
+import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.config.MarkFile;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 
 /**
  * Hands the reference of the {@link ClockMonitor} to the next process on the same boot. Without it,
  * any restart would confirm a step of the wall clock. The file is never synced, since it is void
- * after a reboot.
+ * after a reboot. It describes the host, so it is stored beside the high-water mark, where
+ * replacing or restoring the data directory does not affect it.
  */
 public final class ClockReferenceFile {
-  public static final String NAME = "clock-reference";
+  /** The name in the data directory up to release 0.4.0, which is read after an upgrade. */
+  private static final String LEGACY_NAME = "clock-reference";
 
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int SAVE_INTERVAL_MS = 1000;
 
   private final Path file;
+  private final Path legacyFile;
   private final String bootId;
   private final Pattern contentPattern;
   private OptionalLong savedOffsetMs = OptionalLong.empty();
 
-  ClockReferenceFile(Path dataDirectory) throws IOException {
-    this.file = dataDirectory.resolve(NAME);
+  /** The data directory must exist, since the mark's directory depends on its file system. */
+  ClockReferenceFile(ReplicaConfig config, Hash clusterId) throws IOException {
+    this.file = resolveFile(config, clusterId);
+    this.legacyFile = config.dataDirectory().resolve(LEGACY_NAME);
     this.bootId = Files.readString(BOOT_ID_FILE).strip();
     this.contentPattern = Pattern.compile(Pattern.quote(bootId) + " (-?[0-9]{1,18})\n");
   }
 
+  /** Several replicas, also of different clusters, may share the mark's directory. */
+  public static Path resolveFile(ReplicaConfig config, Hash clusterId) throws IOException {
+    return MarkFile.selectDirectory(config).resolve(getNamePrefix(config) + clusterId.toHex());
+  }
+
+  /** Deletes the member's references for all clusters, so that its next start has none. */
+  public static void deleteFiles(ReplicaConfig config) throws IOException {
+    Files.deleteIfExists(config.dataDirectory().resolve(LEGACY_NAME));
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(MarkFile.selectDirectory(config), getNamePrefix(config) + "*")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  private static String getNamePrefix(ReplicaConfig config) {
+    return "clock-reference-" + config.member() + "-";
+  }
+
   /** Returns the stored offset, unless it is missing, damaged or of another boot. */
   OptionalLong readOffsetMs() throws IOException {
+    OptionalLong offsetMs = readOffsetMs(file);
+    return offsetMs.isPresent() ? offsetMs : readOffsetMs(legacyFile);
+  }
+
+  private OptionalLong readOffsetMs(Path path) throws IOException {
     try {
-      Matcher content = contentPattern.matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
+      Matcher content = contentPattern.matcher(Files.readString(path, StandardCharsets.ISO_8859_1));
       return content.matches()
           ? OptionalLong.of(Long.parseLong(content.group(1)))
           : OptionalLong.empty();
@@ -65,7 +100,10 @@ public final class ClockReferenceFile {
     }
     savedOffsetMs = offsetMs;
     try {
-      Files.writeString(file, bootId + " " + offsetMs.getAsLong() + "\n");
+      // A crash or a full disk must leave the previous reference intact.
+      Path draft = file.resolveSibling(file.getFileName() + ".draft");
+      Files.writeString(draft, bootId + " " + offsetMs.getAsLong() + "\n");
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       LOGGER.log(Level.WARNING, "cannot write the clock reference: " + e);
     }

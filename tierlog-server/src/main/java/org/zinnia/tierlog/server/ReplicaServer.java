@@ -120,7 +120,6 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
     EpochChain epochs = new EpochChain(firstEpoch);
     ReplicaKeyring keyring =
         new ReplicaKeyring(self, config.keyDirectory(), firstEpoch.getCrypto(), credentials);
-    ClockReferenceFile clockReference = new ClockReferenceFile(config.dataDirectory());
     ReplicaEndpoints endpoints;
     try {
       // A new store is bound to the member id, so a wrong id or key must fail before it is created.
@@ -172,6 +171,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       // The new status may end a deferral of DeferringRunner, and no commit need follow.
       protocol.setSyncingStatusListener(workers::requestExecution);
       Network network = hooks.decorateNetwork(transport);
+      ClockReferenceFile clockReference = new ClockReferenceFile(config, firstEpoch.getClusterId());
       protocol.startReplica(
           clockReference.readOffsetMs(),
           (nowMs, wallClockMs) ->

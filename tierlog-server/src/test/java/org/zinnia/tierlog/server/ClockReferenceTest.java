@@ -15,12 +15,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.server.config.DataDirectory;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.runtime.BootClock;
 
 /** Bugs 6 and 1144: no restart confirms a step of the clock, but an operator's file does. */
 @Timeout(180)
@@ -188,6 +192,111 @@ class ClockReferenceTest {
     assertThat(getLogTimeMs()).isLessThan(System.currentTimeMillis() + clockStepMs.get() / 2);
   }
 
+  /** Bug 1371. */
+  @Test
+  void oneRebootAndOneReplacedDiskDoNotConfirmAStep(@TempDir Path oldDisks) throws Exception {
+    closeServers();
+    simulateReboot(2);
+    Files.move(cluster.getConfig(3).dataDirectory(), oldDisks.resolve("data"));
+    startServers();
+
+    Thread.sleep(CLOCK_QUERY_TIME.multipliedBy(3));
+    assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
+    assertThat(servers.get(3).getStatus().clockFault()).contains("the clock has stepped");
+    clockStepMs.set(0);
+    waitUntil(
+        "the replica has recovered",
+        () ->
+            servers.get(3).getStatus().checkpoint().timestampMs()
+                > System.currentTimeMillis() - CLOCK_QUERY_TIME.toMillis());
+  }
+
+  /** Bug 1372. */
+  @Test
+  void restoredBackupsDoNotUndoAConfirmedStep(@TempDir Path backups) throws Exception {
+    closeServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      copyFiles(cluster.getConfig(member).dataDirectory(), backups.resolve("old-" + member));
+    }
+    confirmStepAndWaitForReferences();
+    closeServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Path dataDirectory = cluster.getConfig(member).dataDirectory();
+      Files.move(dataDirectory, backups.resolve("new-" + member));
+      Files.move(backups.resolve("old-" + member), dataDirectory);
+    }
+    startServers();
+
+    for (ReplicaServer server : servers) {
+      assertThat(server.getStatus().clockFault()).isNull();
+    }
+  }
+
+  /** Bug 1374. The hard link shows any write to the previous file, which a crash could tear. */
+  @Test
+  void aReferenceIsNeverOverwrittenInPlace(@TempDir Path links) throws Exception {
+    closeServers();
+    Path link = Files.createLink(links.resolve("reference"), getReferenceFile(0));
+    String content = Files.readString(link);
+
+    confirmStepAndWaitForReferences();
+
+    assertThat(link).hasContent(content);
+  }
+
+  @Test
+  void aReferenceOfRelease040IsReadUntilThereIsANewOne() throws Exception {
+    closeServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Files.move(
+          getReferenceFile(member),
+          cluster.getConfig(member).dataDirectory().resolve("clock-reference"));
+    }
+    startServers();
+    assertStepStaysUnconfirmed();
+    closeServers();
+    confirmStepAndWaitForReferences();
+    closeServers();
+    startServers();
+
+    for (ReplicaServer server : servers) {
+      assertThat(server.getStatus().clockFault()).isNull();
+    }
+  }
+
+  /** The links make both directories differ from their parents in the file system, as mounts do. */
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1373: the reference is lost with a data directory that also holds the mark",
+      withExceptions = AssertionError.class)
+  void aReferenceIsOutsideTheDataDirectoryIfBothDirectoriesAreMounts(@TempDir Path directory)
+      throws IOException {
+    Path mount = Path.of("/proc");
+    ReplicaConfig config =
+        new ReplicaConfig(
+            0,
+            cluster.getConfig(0).genesisFile(),
+            Files.createSymbolicLink(directory.resolve("keys"), mount),
+            Files.createSymbolicLink(directory.resolve("data"), mount));
+
+    Path file = ClockReferenceFile.resolveFile(config, cluster.getEpoch().getClusterId());
+
+    assertThat(file.getParent()).isNotEqualTo(config.dataDirectory());
+  }
+
+  /** Starts the stopped servers first. */
+  private void confirmStepAndWaitForReferences() throws Exception {
+    startServers();
+    writeConfirmation(0, getSteppedTime().toString());
+    writeConfirmation(1, getSteppedTime().toString());
+    long minOffsetMs = System.currentTimeMillis() - BootClock.getTimeMs() + clockStepMs.get() / 2;
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      ClockReferenceFile file =
+          new ClockReferenceFile(cluster.getConfig(member), cluster.getEpoch().getClusterId());
+      waitUntil("the step is stored", () -> file.readOffsetMs().orElse(0) > minOffsetMs);
+    }
+  }
+
   private void assertStepStaysUnconfirmed() throws InterruptedException {
     Thread.sleep(CLOCK_QUERY_TIME);
     assertThat(getLogTimeMs()).isLessThanOrEqualTo(System.currentTimeMillis());
@@ -208,9 +317,21 @@ class ClockReferenceTest {
 
   private void simulateReboot() throws IOException {
     for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
-      Path file = getReferenceFile(member);
-      Files.writeString(
-          file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
+      simulateReboot(member);
+    }
+  }
+
+  private void simulateReboot(int member) throws IOException {
+    Path file = getReferenceFile(member);
+    Files.writeString(
+        file, Files.readString(file).replaceFirst("^[^ ]+", new UUID(0, 0).toString()));
+  }
+
+  private static void copyFiles(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
     }
   }
 
@@ -229,8 +350,9 @@ class ClockReferenceTest {
     return servers.getFirst().getStatus().checkpoint().timestampMs();
   }
 
-  private Path getReferenceFile(int member) {
-    return cluster.getConfig(member).dataDirectory().resolve(ClockReferenceFile.NAME);
+  private Path getReferenceFile(int member) throws IOException {
+    return ClockReferenceFile.resolveFile(
+        cluster.getConfig(member), cluster.getEpoch().getClusterId());
   }
 
   private void failServers() {

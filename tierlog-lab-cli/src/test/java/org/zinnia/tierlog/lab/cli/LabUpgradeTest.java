@@ -22,6 +22,8 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.server.ClockReferenceFile;
+import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.runtime.BootClock;
 
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -82,6 +84,11 @@ class LabUpgradeTest {
       Files.delete(lab.getReplica(member).getLogFile());
       Files.deleteIfExists(dataDirectory.resolve("confirmed-date"));
       Files.writeString(dataDirectory.resolve("clock-reference"), bootId + " " + offsetMs + "\n");
+      Files.writeString(
+          ClockReferenceFile.resolveFile(
+              ReplicaConfig.read(lab.getReplica(member).getConfigFile()),
+              lab.getGenesis().computeClusterId()),
+          bootId + " " + offsetMs + "\n");
     }
 
     runCommand("lab up --dir %s", directory).assertSuccess();

@@ -61,13 +61,13 @@ public final class ReplicaProvisioner {
    * virtual machine was paused. An emptied disk stays empty.
    */
   static void confirmDate(ReplicaDirectory replica) throws IOException {
+    ClockReferenceFile.deleteFiles(ReplicaConfig.read(replica.getConfigFile()));
     Path dataDirectory = replica.findDataDirectory();
     if (Files.isDirectory(dataDirectory)) {
       try (Stream<Path> files = Files.list(dataDirectory)) {
         if (files.findAny().isPresent()) {
           Files.writeString(
               dataDirectory.resolve(ConfirmedDateFile.NAME), LocalDate.now(ZoneOffset.UTC) + "\n");
-          Files.deleteIfExists(dataDirectory.resolve(ClockReferenceFile.NAME));
         }
       }
     }

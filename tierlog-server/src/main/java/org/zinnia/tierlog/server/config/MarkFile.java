@@ -134,6 +134,10 @@ public final class MarkFile implements MarkStorage {
   }
 
   /** Returns the directory that a replica writes its mark to. */
+  public static Path selectDirectory(ReplicaConfig config) throws IOException {
+    return selectDirectory(config, Files::isWritable);
+  }
+
   static Path selectDirectory(ReplicaConfig config, Predicate<Path> isWritable) throws IOException {
     Path keys = config.keyDirectory().toAbsolutePath().normalize();
     Path data = config.dataDirectory().toAbsolutePath().normalize();
