@@ -18,4 +18,4 @@ Both of the tester's cases were run again once, on real processes under libfaket
 
 **Changed tests.** `ClockReferenceTest`, `GovernanceCommandsTest` and `LabUpgradeTest` use the new path in their set-up. Their assertions are the same.
 
-**Cost.** Restoring backups no longer forgets a wrong time that the log had accepted. Correcting the clocks is then a step, which more than `f` operators must confirm before a plan can resume the log.
+**Cost.** Restoring backups no longer forgets a wrong time that the log had accepted. Correcting the clocks is then a step, which more than `f` operators must confirm before a plan can resume the log. On real processes, two files and a plan resumed it at the true time.

@@ -12,3 +12,4 @@ A restored copy of the reference reports a confirmed step again, as in [bug 1372
 A replica with an untrusted disk could leave clock queries unanswered. That would end the case of one reboot and one new disk, but not that of a recovery plan.
 
 **Test.** `ClockReferenceTest.aReferenceIsOutsideTheDataDirectoryIfBothDirectoriesAreMounts` is an expected failure. It checks only the file's location.
+On real processes, once, one reboot and one such emptied disk put the log 13 days ahead; a restart in that layout did not.
