@@ -1,6 +1,6 @@
 # Bug 1140: clients mixed the two logs of a plan of 0.2.0
 
-Fixed, except for one case before protocol version 5. **Found by** a review of bugs 221, 260 and 270, which had been closed with the advice to destroy the discarded disks.
+Fixed, except for the cases under "What remains". **Found by** a review of bugs 221, 260 and 270, which had been closed with the advice to destroy the discarded disks.
 A replica that keeps those disks could give a client the discarded log's outcome for an index, even after the cluster had been upgraded.
 
 **Cause.** Both logs have the same keys, epochs and term, and a read of an outcome accepted a certificate of any age.
@@ -54,13 +54,17 @@ Payments went on after each step, and `audit` passed. Both verifiers refused its
 |---|---|
 | A client | It is misled until the cluster has version 5. From then on no current certificate verifies, and one correct replica replaces its chain. Asking `f + 1` replicas would close the time before that, and was not built |
 | A verifier of a file from before version 5 | For good. A renewed receipt has a certificate of version 5 |
-| A replica that fetched such a chain onto an empty disk | It verifies no vote of version 5, and must start again, with an empty disk if it has stored the chain. This was not run |
+| A replica that fetched such a chain onto an empty disk | It verifies no vote of version 5, and must start again, with an empty disk if it has stored the chain. The tester ran this under version 5: an observer that asked the liar first exited with 1 and "observer 2001 has been revoked" |
 
 No verifier can close the second case from the file alone. Let A and B be the two records, each with a valid boundary of epoch `e`, and let neither change a vote key. In one history the plan has discarded A, and in another B.
-No later signature before version 5 covers either record, so both histories can produce the same later boundaries and certificates. The file with A is genuine in one of them and forged in the other, with equal bytes.
-That assumes the same leader's seed signature, log root and height, and a file without the blocks between the boundaries, which no format has. Where seeds or roots differ, a check could refuse some forged files, but not all. No independent tester has tried to refute this argument.
+Both histories can order the same later instructions, and a file has only the opaque `headerDigest` of each certified block. Without the epoch's headers, which no format has, a verifier cannot tell which boundary a certificate descends from.
+Where seeds or roots differ, a check could refuse some forged files, but not all.
 
-Version 5 also binds only the sequence of proposals. A liar can still swap in a discarded boundary that leaves it unchanged, which alters no configuration of version 5.
+**An independent model tester tried to refute this argument.** It showed two sentences to be false: that no later signature covers either record, and that the genuine and the forged file have equal bytes.
+`Epoch.createValidatorSet` hashes the start checkpoint, with its record, into the epoch's genesis block, to which every signed block of that epoch chains. The conclusion held, on the ground of the opaque digest above.
+It covers only the verifiers' row. Those of clients and replicas can be fixed, and are open.
+
+Version 5 also binds only the sequence of proposals. A liar can still swap in a discarded boundary that leaves it unchanged, which gives clients a wrong index: [bug 1413](bug-1413-repeated-record-has-discarded-index.md).
 
 **Cost of the digest.** In a cluster that was founded at version 1 or 2, programs of 0.4.0 verify nothing under version 5, and the upgrade causes one more reshuffle. A replica of 0.4.0 that misses the upgrade cannot follow later boundaries,
 so it switches by itself only while over a third of the members keep their TLS certificates (bug 1109).

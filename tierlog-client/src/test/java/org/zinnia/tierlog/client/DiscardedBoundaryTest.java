@@ -99,6 +99,22 @@ class DiscardedBoundaryTest extends ClientTestBase {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Bug 1413: votes of version 5 sign the earlier proposals, but not their boundaries",
+      withExceptions = AssertionError.class)
+  void aLiarCannotReplaceTheBoundaryOfARepeatedProposal() throws Exception {
+    fetchJoinedChain(
+        () -> {
+          cluster.commitBundle("1:0:0", "resumed");
+          cluster.replaceClientKey(1, FakeCluster.getClientSecret(9));
+        });
+    upgradeToBoundRecords();
+    fetchFromLiar();
+
+    assertThat(fetchBoundaries(RESUMED).getFirst().checkpoint().logSize()).isOne();
+  }
+
+  @Test
   void aClientWithAJoinedChainGetsReceiptsWithTheResumedLogsBoundaries() throws Exception {
     fetchJoinedChain(() -> cluster.replaceClientKey(2, FakeCluster.getClientSecret(10)));
     upgradeToBoundRecords();
@@ -178,8 +194,13 @@ class DiscardedBoundaryTest extends ClientTestBase {
     cluster.getReplica(HOLDER).log = forged;
 
     fetchFromLiar();
+    cluster.getReplica(HOLDER).readCount.set(0);
+    fetchBoundaries(HOLDER);
 
     assertThat(context.getConfiguration()).isEqualTo(rotated.getConfiguration());
+    assertThat(cluster.getReplica(HOLDER).readCount)
+        .as("calls of a complete download, which gets one forged boundary in each")
+        .hasValueGreaterThan(forged.getBoundaries().size());
   }
 
   private void assertClientRecovers() throws Exception {
