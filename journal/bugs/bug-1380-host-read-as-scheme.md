@@ -11,8 +11,6 @@ In a healthy cluster, another bank's new observer could not start.
 
 **Test.** `BoundaryFetcherTest.opensAChannelToEveryUriHost` failed before for those three hosts. The tester's script then resumed the log.
 
-**A changed test.** `ServerFuzzTest` calls every accessor of a decoded message, and so failed on the new one. It now calls `toGrpcTarget` only if `hasUriHost`, which is its precondition.
-
 **Cost.** None expected; not measured.
 
 **A failed attempt.** The first version threw for a host that no URI can have. `ServerFuzzTest` failed, since it requires that no accessor of a decoded message throws.

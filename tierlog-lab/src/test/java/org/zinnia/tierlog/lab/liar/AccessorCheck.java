@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -18,7 +17,6 @@ final class AccessorCheck {
   /** These select one variant of a value, and the predicate tells their caller which it has. */
   private static final Map<String, Predicate<Object>> VARIANT_SELECTORS =
       Map.of(
-          "Address.toGrpcTarget", value -> ((Address) value).hasUriHost(),
           "Proposal.getBatch", value -> !((Proposal) value).getEngine().isTopLayer(),
           "Proposal.getBlock", value -> ((Proposal) value).getEngine().isTopLayer(),
           "QuorumCertificate.getCommitted", value -> ((QuorumCertificate) value).isCommit());
