@@ -575,8 +575,8 @@ public final class TierlogClient implements AutoCloseable {
           long term = getLatestTerm();
           FeedCursor cursor = resolveCursor(start);
           reader.refreshFloorIfDue();
-          return reader
-              .readEvents(member, cursor)
+          return CursorCheck.checkFailure(
+                  cluster.getEpochs(), cursor, reader.readEvents(member, cursor))
               .thenApply(
                   proven -> {
                     CursorCheck.checkKept(
