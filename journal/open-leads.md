@@ -4,22 +4,24 @@ Independent model testers noted these without showing them twice. Unless a row s
 
 | Subject | Lead |
 |---|---|
-| Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In one later run, with a heap that rows had filled, none ended there |
-| Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none |
-| Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun |
-| Gateway | A plan that drops the record of a `new_key_prefix` should give 410 to repeated requests under that prefix. Signed keys are restored before a checkpoint that has their index, so a key that another gateway has confirmed could get 410. `UnknownIndexes` shares one pause among all keys, so polling a pruned key can keep a restored one at 410. All three would only refuse keys. `UnknownIndexes` also does not compare the entry with the key, and relies on the writer's ownership of that identifier |
-| Lost keys | Seen once: the log stalled for a retention period while one table was wiped and the other replaced by an old copy. The wiped standby reported ready before it had restored a key, and a gateway skipped records although two replicas had shown lower horizons 20 s earlier. Unknown keys got `outcome_unknown` for 13 s, and nothing was paid twice |
-| Cutoffs | A gateway with a gap may have skipped a cutoff, and accepts any key with its prefix. So a key that has the prefix and is also a UUIDv7 below the cutoff is not barred there |
-| Repeated runs | If a run of bug 1264 is repeated after its filler is pruned, it reports `pruned` for a payment that was never made |
-| Plans, by testers of their fixes | Seen: under version 4, a lagging intact disk that returns after the draft stalls the plan. Seen once: after a site switch and the loss of all disks but an observer's, `recovery propose` said that a running member did not answer. `EpochDiscovery.compareBoundaries` exits without `DeferredExit`. Bugs 1322 and 1332 have no test in the suite |
-| Archives | If pruning deletes a segment that bug 1252's fix holds, a later one may be released without a snapshot. A repair below a copy's own marker sets no branch marker. An empty S3 prefix with stale part markers of 0.4.0 may refuse its first upload for good |
-| Recorded checks | Seen twice: a leaked Netty buffer in the SDK. Seen once: a former liar that stayed `recovering in lane 0` for 75 s |
+| Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In three later runs, with heaps that rows had filled, none ended there. A jar that fills the heap outside its rows was not tried |
+| Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none. If the hosts have lost theirs, a prompt `propose` still misses an observer (1400). A replica that has committed a discarded boundary exits without `DeferredExit`; only an ignored or absent one can have one. The simulator lets voters reach observers without their connections (1364) |
+| Discarded boundaries | `waitUntilListed` may keep a liar's chain for good. `fetchBoundaries` does not catch an `IllegalArgumentException` from a replica's chain. `verifyEvidence` lacks the check for one log. A replica that has stored a joined chain needs an empty disk. Clusters that 0.1.0 founded were not tried |
+| Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun. A lagging replica still calls a new member invalid if the read's floor does not cover its boundary; the SDK fails over (1401) |
+| Gateway | `UnknownIndexes` does not compare the entry with the key, and relies on the writer's ownership of that identifier. A dropped prefix is not restored if the gap is that of a lost block, so its repeated requests get 410 (1393). Seen once, with a retention of 16 s: a standby kept skipping records although a writer ran |
+| Lost keys | Seen once: the log stalled for a retention period while one table was wiped and the other replaced by an old copy. The wiped standby reported ready before it had restored a key. Unknown keys got `outcome_unknown` for 13 s, and nothing was paid twice |
+| Cutoffs | A gateway with a gap may have skipped a cutoff, and accepts any key with its prefix. So a key that has the prefix and is also a UUIDv7 below the cutoff is not barred there. The fix of bug 1345 appears to close this; it was not run |
+| Archives | If pruning deletes a segment that bug 1252's fix holds, a later one may be released without a snapshot; one run did not show it. `DamageIsolator.readBlock` records no lost range for a hole that it already knows |
+| Clocks | While corrected clocks are behind the log's time, a confirmed step is not stored, so each restart of nearly all replicas needs `confirmed-date` again. Catching up while the log's time stands still may inflate `LoadMeter.epochPeakRate` for the epoch |
+| Restarts | A restarted validator's longer timeouts count from its start, and its round's timer runs before it may vote. A packed lab's slow clock [hides that](packed-lab-restart.md) |
+| Recorded checks | Seen once: a former liar that stayed `recovering in lane 0` for 75 s |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
 
 Refuted: a partly deleted `keys/previous` blocked no update, for ten sets of missing files (`PrunedKeysTest.aPartlyDeletedPreviousTableDoesNotBlockATableWithAGap`).
 
 ## Gaps in the tests
 
+- `ExecutionBudgetTest`'s case of a lying leader is weaker than its original, by an independent model tester's reading: it checks inclusion instead of the vote.
 - The plans of `simulate` never have a change to carry, and its replicas make no boundary offers.
 - Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.
