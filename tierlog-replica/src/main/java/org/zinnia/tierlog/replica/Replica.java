@@ -972,6 +972,8 @@ public final class Replica {
         if (!isRestoringTip
             && !isHalted()
             && getEpoch().getTerm().number() >= query.term()
+            // A later plan that has given up the term may have kept the sender's blocks.
+            && epochs.hasTerm(query.term())
             && !sync.getBackfill().listPossibleSources().contains(sender)) {
           outbox.send(sender, new PeerMessage.ReleaseNotice(query.term()));
         }

@@ -196,7 +196,7 @@ final class TermExchange {
       }
       epoch = epoch.createNext(checkpoint);
     }
-    if (epoch.getTerm().number() <= epochs.getLatestTerm()) {
+    if (epoch.getTerm().number() <= epochs.getLatestTerm() || isGivenUp(start.newBoundaries())) {
       return new Comparison(start.source(), epoch, start.newBoundaries());
     }
     if (witness.isNamedIn(start.newBoundaries())) {
@@ -211,6 +211,17 @@ final class TermExchange {
     }
     announcers.clear();
     return null;
+  }
+
+  /**
+   * Returns whether the plan that this replica follows gives up all of {@code branch}. A peer that
+   * the plan does not cover keeps such boundaries, and sends them on.
+   */
+  private boolean isGivenUp(List<OrderCertificate> branch) {
+    RecoveryPlan plan = witness.getPlan();
+    return plan != null
+        && branch.stream().anyMatch(epochs::refusesBoundary)
+        && branch.stream().map(OrderCertificate::certificate).allMatch(plan::givesUpBoundary);
   }
 
   private @Nullable Checkpoint findBoundary(long epoch) {

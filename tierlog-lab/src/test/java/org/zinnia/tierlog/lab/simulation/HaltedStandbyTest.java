@@ -47,13 +47,22 @@ class HaltedStandbyTest {
 
   @Test
   void aSecondPlanResumesBesideTheHaltedStandby() {
+    assertStandbyFollowsSecondPlan(Fixtures.getMachines(cluster, 0, 2, 3));
+  }
+
+  /** Bug 1406: the standby's voter released it from a term that the second plan had given up. */
+  @Test
+  void theHaltedStandbyFollowsASecondPlanThatIncludesItsVoter() {
+    assertStandbyFollowsSecondPlan(Fixtures.getMachines(cluster, 0, 1, 2, 3));
+  }
+
+  private void assertStandbyFollowsSecondPlan(List<Machine> voters) {
     cluster.getSite(STANDBY).startProcess();
     cluster.getScheduler().runFor(20_000);
     Machine standby = cluster.getSite(STANDBY);
     assertThat(standby.getStatus().lifecycle()).isEqualTo(ReplicaLifecycle.HALTED);
     long height = standby.getLog().getCommittedHeight();
     ProposalRef last = standby.getLog().readBlock(height).proposal().getRef();
-    List<Machine> voters = Fixtures.getMachines(cluster, 0, 2, 3);
     restoreBackups(voters);
 
     assertThat(runPlan(voters)).isTrue();

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.replica.ReplicaLifecycle;
 
@@ -67,6 +68,21 @@ class HaltedVoterTest {
     cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 20_000);
 
     assertThat(others).allMatch(voter -> voter.getStatus().isActive());
+  }
+
+  /** Bug 1405: the plan does not cover the new process, which keeps the first plan's boundary. */
+  @Test
+  void aSecondPlanResumesBesideAVoterThatHasRestartedSinceItsDraft() {
+    RecoveryCertificate plan = operators.signPlan(cluster.getMachines(), MAX_DISCARDED_HEIGHT);
+    cluster.getSite(0).killProcess();
+    cluster.getScheduler().runFor(1000);
+    cluster.getSite(0).startProcess();
+    cluster.getScheduler().runFor(3000);
+
+    operators.submitPlan(plan);
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS + 20_000);
+
+    assertThat(cluster.getMachines()).allMatch(voter -> voter.getStatus().isActive());
   }
 
   private void restoreBackups() {

@@ -139,6 +139,21 @@ public final class EpochChain {
             new Rank(certificate.getView(), certificate.getCommitted().height()));
   }
 
+  /** Returns whether one of the known epochs is of {@code term}. */
+  public boolean hasTerm(long term) {
+    List<Epoch> epochs = state.epochs();
+    int low = 0;
+    for (int high = epochs.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (epochs.get(middle).getTerm().number() < term) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return epochs.get(low).getTerm().number() == term;
+  }
+
   /** Returns whether {@code checkpoint} is one of the known boundaries. */
   public boolean hasBoundary(Checkpoint checkpoint) {
     List<OrderCertificate> known = state.boundaries();
@@ -277,6 +292,11 @@ public final class EpochChain {
     } else {
       addUnlessGivenUp(boundary);
     }
+  }
+
+  /** Returns whether {@link #discardBoundaries} has made the chain refuse {@code boundary}. */
+  public synchronized boolean refusesBoundary(OrderCertificate boundary) {
+    return isGivenUp.test(boundary.certificate());
   }
 
   private synchronized void addUnlessGivenUp(OrderCertificate boundary) {
