@@ -9,7 +9,7 @@
 **Fix.** `submit` first sends the signed plan as a dry run. Each voter reports whether it can load its next keys, and the command refuses if those that cannot leave no quorum. A replica whose site moves to another address counts as ready.
 
 **A later find.** At first a replica that did not answer counted as ready too. An independent model tester lost one host and one member's keys, and the accepted plan stopped the log.
-Once any voter lacks its keys, a silent one now counts only if the plan names a process of its other site. The tester's script held in one run.
+Once any voter lacks its keys, a silent one now counts only if the plan names a process of its other site. The tester's script held in one run. [Bug 1407](bug-1407-key-quorum-counts-absent-sites.md) has replaced that count.
 
 **Rejected on paper.** A replica without its next keys could refuse to vote for the boundary. That blocks a valid plan in which one member has only its old keys and another only its new ones.
 

@@ -33,6 +33,7 @@ import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlanner;
@@ -177,41 +178,71 @@ final class RecoveryClient {
    */
   void checkNextKeys(RecoveryCertificate certificate) {
     RecoveryPlan plan = certificate.statement();
-    List<Integer> nextVoters = epoch.getConfiguration().applyChange(plan.carried(), 0).listVoters();
+    Configuration current = epoch.getConfiguration();
+    Configuration next = current.applyChange(plan.carried(), 0);
+    List<Integer> nextVoters = next.listVoters();
+    List<Integer> membersWithoutKeys = new ArrayList<>();
+    List<Integer> silentMembers = new ArrayList<>();
+    List<Integer> unnamedMembers = new ArrayList<>();
     Map<Integer, CompletableFuture<Optional<RecoverResponse>>> answers = new TreeMap<>();
     for (int member : nextVoters) {
-      if (epoch.getConfiguration().isVoter(member)) {
+      // The exchange of a member's two ids is its own inverse.
+      int site = next.getNodeId(member);
+      int node = current.getNodeId(site);
+      if (!current.isVoter(node)
+          && plan.promotedProcesses().stream().noneMatch(process -> process.siteId() == site)) {
+        unnamedMembers.add(member);
+      } else if (current.hasNode(node)) {
+        // A site that only the carried changes list cannot be asked in this epoch.
         answers.put(
             member,
             client
                 .recoverReplica(
-                    member, createRequest(certificate, member).setIsDryRun(true).build(), timeoutMs)
+                    node, createRequest(certificate, node).setIsDryRun(true).build(), timeoutMs)
                 .handle((answer, _) -> Optional.ofNullable(answer)));
       }
     }
-    // A carried switch gives the vote of a silent site to the process that the plan names.
-    List<Integer> promotedMembers =
-        plan.promotedProcesses().stream()
-            .map(process -> NodeIds.getVoterId(process.siteId()))
-            .toList();
-    List<Integer> membersWithoutKeys = new ArrayList<>();
-    List<Integer> silentMembers = new ArrayList<>();
     answers.forEach(
         (member, future) -> {
-          Optional<RecoverResponse> answer = future.join();
-          if (answer.filter(RecoverResponse::getLacksNextKeys).isPresent()) {
-            membersWithoutKeys.add(member);
-          } else if (answer.isEmpty() && !promotedMembers.contains(member)) {
+          RecoverResponse answer = future.join().orElse(null);
+          if (answer == null) {
             silentMembers.add(member);
+          } else if (answer.getLacksNextKeys()) {
+            membersWithoutKeys.add(member);
+          } else if (!canVoteInTerm(plan, member, answer)) {
+            unnamedMembers.add(member);
           }
         });
+    int readyCount =
+        nextVoters.size()
+            - membersWithoutKeys.size()
+            - silentMembers.size()
+            - unnamedMembers.size();
     Checks.checkArgument(
-        membersWithoutKeys.isEmpty()
-            || nextVoters.size() - membersWithoutKeys.size() - silentMembers.size()
-                >= Quorums.getQuorum(nextVoters.size()),
-        "the replicas of members %s lack the keys that the carried changes give them%s, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
+        membersWithoutKeys.isEmpty() || readyCount >= Quorums.getQuorum(nextVoters.size()),
+        "the replicas of members %s lack the keys that the carried changes give them%s%s, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
         membersWithoutKeys,
-        silentMembers.isEmpty() ? "" : ", and members " + silentMembers + " do not answer");
+        silentMembers.isEmpty() ? "" : ", and members " + silentMembers + " do not answer",
+        unnamedMembers.isEmpty()
+            ? ""
+            : ", and the plan names no running process of members " + unnamedMembers);
+  }
+
+  /** Returns whether the process of {@code member} that gave {@code answer} may vote at once. */
+  private static boolean canVoteInTerm(RecoveryPlan plan, int member, RecoverResponse answer) {
+    RecoveryReport report;
+    try {
+      report = WireBytes.decodeField(answer.getReport(), RecoveryReport::decode);
+    } catch (DecodeException _) {
+      return false;
+    }
+    boolean isNamedByNonce =
+        plan.lostReplicas().stream().anyMatch(lost -> lost.member() == member)
+            || plan.promotedProcesses().stream()
+                .anyMatch(process -> NodeIds.getVoterId(process.siteId()) == member);
+    return plan.containsNonce(report.nonce())
+        || (report.isDiskTrusted()
+            && (!isNamedByNonce || report.highest().getView().getTerm() >= plan.term()));
   }
 
   private RecoverRequest.Builder createRequest(RecoveryCertificate certificate, int node) {

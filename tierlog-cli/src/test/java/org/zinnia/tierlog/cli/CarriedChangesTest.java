@@ -272,6 +272,48 @@ class CarriedChangesTest {
     submitPlan(plan, "--ignore-member 3 ").assertSuccess();
   }
 
+  /** Bug 1407: the host of a carried promotion is gone. */
+  @Test
+  void anAbsentPromotedSiteDoesNotCountTowardTheQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    copyTree(cluster.getKeyDirectory(2), directory.resolve("old-keys"));
+    cluster.updateMember(2, "--rotate replica");
+    cluster.waitUntilActive(2);
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    cluster.stopReplica(4);
+    Files.move(cluster.getKeyDirectory(2), directory.resolve("new-keys"));
+    Files.move(directory.resolve("old-keys"), cluster.getKeyDirectory(2));
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    assertThat(submitPlan(proposePlan(""), "").err())
+        .contains("members [2] lack", "names no running process of members [4]");
+
+    FileTrees.deleteTree(cluster.getDataDirectory(4));
+    cluster.startReplica(4);
+    carryOutPlan(proposePlan(""));
+  }
+
+  /** Bug 1407: the restarted voter has its keys, but the plan does not let it vote. */
+  @Test
+  void aRestartedVoterDoesNotCountTowardTheQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    copyTree(cluster.getKeyDirectory(2), directory.resolve("old-keys"));
+    cluster.updateMember(2, "--rotate replica");
+    cluster.waitUntilActive(2);
+    Files.move(cluster.getKeyDirectory(2), directory.resolve("new-keys"));
+    Files.move(directory.resolve("old-keys"), cluster.getKeyDirectory(2));
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    Path plan = proposePlan("");
+    cluster.stopReplica(3);
+    cluster.startReplica(3);
+
+    assertThat(submitPlan(plan, "").err())
+        .contains("members [2] lack", "names no running process of members [3]");
+  }
+
   /** Bug 1235: the discarded log has never let the second jar apply its record. */
   @Test
   void anUpgradeThatARetroactiveOneHasReplacedIsNotCarried() throws Exception {
