@@ -13,3 +13,5 @@
 **Test.** `HaltedVoterTest.aSecondPlanResumesBesideAVoterThatHasRestartedSinceItsDraft`, which fails without the fix.
 
 **Cost.** While the plan is pending, a voter verifies the boundary again whenever such a peer sends it.
+
+**On real processes.** The tester's script held in one run.

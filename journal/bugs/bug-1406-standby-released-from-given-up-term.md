@@ -13,3 +13,5 @@
 **Test.** `HaltedStandbyTest.theHaltedStandbyFollowsASecondPlanThatIncludesItsVoter`, which fails without the fix.
 
 **Cost.** One binary search over the epochs for each query.
+
+**On real processes.** The tester's script held in one run.

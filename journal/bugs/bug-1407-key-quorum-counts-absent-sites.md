@@ -13,3 +13,5 @@
 **Test.** `CarriedChangesTest.anAbsentPromotedSiteDoesNotCountTowardTheQuorumWithKeys` and `.aRestartedVoterDoesNotCountTowardTheQuorumWithKeys`. The switch has no test of its own in the suite.
 
 **Cost.** One more call for each promoted learner that the plan's epoch lists.
+
+**On real processes.** `submit` refused the plan for each trigger, and resumed the log with a lost promoted site when every other member had its keys. One run each.
