@@ -198,9 +198,15 @@ public final class Replica {
 
     this.governance = new GovernanceAdmission(clock, outbox);
     this.promotionRequester = new PromotionRequester(clock, keys, outbox, diskTrust::drawNonce);
-    this.terms =
-        new TermGuard(tierServices, epochs, store, listener, promotionRequester::isOwnPromotion);
     this.deferredExit = new DeferredExit(clock, epochs, outbox);
+    this.terms =
+        new TermGuard(
+            tierServices,
+            epochs,
+            store,
+            listener,
+            promotionRequester::isOwnPromotion,
+            deferredExit::isPending);
     this.planBase =
         new PlanBaseDownload(clock, outbox, epochs, sync.getSnapshotFetcher()::replaceSource);
     this.startRegistry =

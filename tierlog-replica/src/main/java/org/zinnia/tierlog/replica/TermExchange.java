@@ -199,8 +199,7 @@ final class TermExchange {
     if (epoch.getTerm().number() <= epochs.getLatestTerm() || isGivenUp(start.newBoundaries())) {
       return new Comparison(start.source(), epoch, start.newBoundaries());
     }
-    if (witness.isNamedIn(start.newBoundaries())) {
-      // A restart would repair the chain too, but the next process has another nonce.
+    if (witness.canReplaceBoundaries(start.newBoundaries())) {
       epochs.replaceBoundaries(start.newBoundaries());
     }
     for (OrderCertificate boundary : start.newBoundaries()) {

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,13 @@ final class TermGuard {
       EpochChain epochs,
       ReplicaStore store,
       ReplicaListener listener,
-      Predicate<Checkpoint> isOwnPromotion) {
+      Predicate<Checkpoint> isOwnPromotion,
+      BooleanSupplier isHalted) {
     StepClock clock = services.clock();
     this.epochs = epochs;
     this.filter = new DiscardedLogFilter(epochs, store);
     this.ownLogCheck = new OwnLogCheck(clock, epochs, store, listener, filter);
-    this.witness = new TermWitness(epochs, store, services.diskTrust(), isOwnPromotion);
+    this.witness = new TermWitness(epochs, store, services.diskTrust(), isOwnPromotion, isHalted);
     this.planSources = new PlanSources(services.outbox(), witness);
     this.exchange =
         new TermExchange(clock, services.outbox(), epochs, services.misbehavior(), filter, witness);

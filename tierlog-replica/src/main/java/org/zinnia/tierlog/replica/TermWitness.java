@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -19,13 +20,16 @@ final class TermWitness {
   private final ReplicaStore store;
   private final DiskTrust trust;
   private final Predicate<Checkpoint> isOwnPromotion;
+  private final BooleanSupplier isHalted;
   private @Nullable RecoveryPlan plan;
 
   TermWitness(
       EpochChain epochs,
       ReplicaStore store,
       DiskTrust trust,
-      Predicate<Checkpoint> isOwnPromotion) {
+      Predicate<Checkpoint> isOwnPromotion,
+      BooleanSupplier isHalted) {
+    this.isHalted = isHalted;
     this.isOwnPromotion = isOwnPromotion;
     this.epochs = epochs;
     this.store = store;
@@ -46,10 +50,21 @@ final class TermWitness {
     return true;
   }
 
-  /** Returns whether {@code branch} names this process, and continues the boundaries of its log. */
-  boolean isNamedIn(List<OrderCertificate> branch) {
-    return branch.stream().anyMatch(boundary -> trust.isNamedBy(boundary.checkpoint()))
-        && branch.getFirst().checkpoint().epoch() >= store.getBoundaries().size();
+  /**
+   * Returns whether {@code branch} continues the stored boundaries, and must replace the later ones
+   * without a restart. The next process would have another nonce than a branch that names this one,
+   * and could be given the boundaries of a discarded term again. A halted replica needs the
+   * restart, which ends its {@link DeferredExit}.
+   */
+  boolean canReplaceBoundaries(List<OrderCertificate> branch) {
+    if (branch.isEmpty()) {
+      return false;
+    }
+    long firstEpoch = branch.getFirst().checkpoint().epoch();
+    return firstEpoch >= store.getBoundaries().size()
+        && ((!isHalted.getAsBoolean()
+                && epochs.getEpoch(firstEpoch).getTerm().number() < epochs.getLatestTerm())
+            || branch.stream().anyMatch(boundary -> trust.isNamedBy(boundary.checkpoint())));
   }
 
   /** Returns whether this process knows of every term that its member has helped to start. */

@@ -714,6 +714,58 @@ class DiscardedLogTest {
     assertLogIsComplete(replaced);
   }
 
+  /** Bug 1411: the liar's notice has the boundary that has started the first plan's term. */
+  @Test
+  void aNoticeOfADiscardedTermDoesNotRestartANewDisk() {
+    List<Network> networks = new ArrayList<>();
+    startCluster(
+        new ServerHooks() {
+          @Override
+          public Network decorateNetwork(Network network) {
+            networks.add(network);
+            return network;
+          }
+
+          @Override
+          public boolean acceptMessage(int sender, InboundMessage message) {
+            return createLiarHooks().acceptMessage(sender, message);
+          }
+        },
+        false);
+    Runnable reconnectSurvivor = discardLog(0);
+    List<Machine> honest = getHonestMachines();
+    Machine replaced = honest.getFirst();
+    waitUntil(() -> !replaced.getLog().getBoundaries().isEmpty());
+    OrderCertificate discarded = replaced.getLog().getBoundaries().getFirst();
+    long discardedTerm = discarded.certificate().getView().getTerm();
+    honest.forEach(Machine::restoreDataDirectory);
+    cluster.getScheduler().runFor(2000);
+    honest.forEach(Machine::startProcess);
+    cluster.getScheduler().runFor(3000);
+    submitPlan(operators.signPlan(honest));
+    waitUntil(() -> !replaced.getLog().getBoundaries().isEmpty());
+    assertThat(replaced.getLog().getBoundaries().getFirst().certificate().getView().getTerm())
+        .isGreaterThan(discardedTerm);
+    replaced.wipeDisk();
+    Runnable healPartition = Fixtures.partition(cluster, List.of(replaced, getSurvivor()));
+    reconnectSurvivor.run();
+    cluster.getScheduler().runFor(1000);
+    replaced.startProcess();
+    cluster.getScheduler().runFor(5000);
+    Nonce process = replaced.getProcessNonce();
+
+    networks
+        .getLast()
+        .multicast(
+            List.of(replaced.getMember()),
+            new PeerMessage.TermNotice(discardedTerm, 0, List.of(discarded)));
+    cluster.getScheduler().runFor(10_000);
+    healPartition.run();
+
+    assertLogIsComplete(replaced);
+    assertThat(replaced.getProcessNonce()).isEqualTo(process);
+  }
+
   private Runnable startNewDiskBesideDiscardedLog(int boundaryCount, boolean usesSnapshots) {
     startCluster(createLiarHooks(), usesSnapshots);
     Runnable reconnectSurvivor = discardLog(boundaryCount);
