@@ -9,4 +9,4 @@ If both had a governance record with one number, it crashed instead.
 
 **Test.** `DiscardedLogTest.aNoticeWithBoundariesOfTwoLogsDoesNotRestartANewDisk`, which ended with that crash before the fix. `RetainedBoundariesTest` fails without the change to that class. The tester's script was not rerun.
 
-**What remains,** by reading. A stalled replica also fetches boundaries through the client API, where a discarded one still costs a restart. Two records with one number from a plan of release 0.2.0 have one term, so a notice with both still crashes it.
+**What remains,** by reading. A stalled replica also fetches boundaries through the client API, where a discarded one still costs a restart. Two worse cases were [bug 1411](bug-1411-discarded-term-stops-new-disk.md) and [bug 1412](bug-1412-discarded-boundaries-refuse-new-keys.md). Two records with one number from a plan of release 0.2.0 have one term, so a notice with both still crashes it.

@@ -112,7 +112,7 @@ final class EpochDiscovery {
                 later -> later.isRemoved(self) || keyring.findCredentials(later).isPresent())
             || BoundaryFetcher.fetchFromQuorum(epochs);
     Configuration latest = epochs.getLatestEpoch().getConfiguration();
-    if (latest.number() > known.number() || adoptLostBoundaries(keyring)) {
+    if (!latest.equals(known) || adoptLostBoundaries(keyring)) {
       return fetchConfiguration(keyring);
     }
     try {

@@ -105,7 +105,7 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
       return new ReplicaServer(config, firstEpoch, hooks, credentials);
     } catch (UnlistedMemberException e) {
       LOGGER.log(Level.WARNING, "waiting: " + e.getMessage());
-      new EpochDiscovery(new EpochChain(firstEpoch), config.member())
+      new EpochDiscovery(EpochChain.createReplaceable(firstEpoch), config.member())
           .waitUntilListed(config.bootstrapAddress());
       return new ReplicaServer(config, firstEpoch, hooks, credentials);
     }
@@ -421,18 +421,24 @@ public final class ReplicaServer implements MonitoredReplica, AutoCloseable {
   /** Extends {@code epochs} until its latest configuration lists the replica's keys. */
   private static TlsIdentity fetchIdentity(
       ReplicaConfig config, EpochChain epochs, ReplicaKeyring keyring) throws IOException {
+    // The first peer may supply the boundaries of a discarded log, which a later term replaces.
+    EpochChain fetched =
+        epochs.getLatestEpoch().getNumber() == 0
+            ? EpochChain.createReplaceable(epochs.getEpoch(0))
+            : epochs;
     Address bootstrap = config.bootstrapAddress();
-    if (bootstrap != null && !BoundaryFetcher.fetchBoundaries(epochs, bootstrap)) {
+    if (bootstrap != null && !BoundaryFetcher.fetchBoundaries(fetched, bootstrap)) {
       LOGGER.log(
           Level.WARNING, "no replica of this cluster answers on bootstrap_address " + bootstrap);
     }
     // The disk of a new member, or a replaced one, lacks the record that names its keys.
     EpochDiscovery discovery =
         new EpochDiscovery(
-            epochs, config.member(), new RetainedBoundaries(config, epochs)::getBoundaries);
+            fetched, config.member(), new RetainedBoundaries(config, epochs)::getBoundaries);
     discovery.fetchConfiguration(keyring);
     Checks.checkArgument(
         !discovery.isRemovalComplete(), "member %d has been removed", config.member());
+    epochs.addVerifiedBoundaries(fetched.getBoundaries(fetched.getLatestEpoch().getNumber()));
     return keyring.loadLatestCredentials(epochs).tls();
   }
 
