@@ -8,5 +8,5 @@ Fixed for a disk without a boundary. **Found by** an independent model tester, o
 
 **Test.** `DiscardedBootstrapTest`, which failed with that message before. In the tester's script, all 16 new disks became ready.
 
-**What remains,** by reading. A disk that has stored a boundary, such as a backup from before the rotation, still searches with a chain that only grows. A liar that is asked first can make it exit with 2.
+**What remains** (`aBackupFindsTheRotationOfItsKeysInTheResumedLog`, expected to fail). A disk that has stored a boundary, such as a backup from before the rotation, still searches with a chain that only grows. A liar that is asked first can make it exit with 2.
 Another start can succeed, and a correct replica as `bootstrap_address` avoids it. Stored boundaries must not be replaced, so a fix needs a chain that is replaceable only above them.
