@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -16,6 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.server.config.ClockReferencePaths;
 import org.zinnia.tierlog.server.config.MarkFile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 
@@ -26,51 +28,45 @@ import org.zinnia.tierlog.server.config.ReplicaConfig;
  * replacing or restoring the data directory does not affect it.
  */
 public final class ClockReferenceFile {
-  /** The name in the data directory up to release 0.4.0, which is read after an upgrade. */
-  private static final String LEGACY_NAME = "clock-reference";
-
   private static final Logger LOGGER = System.getLogger(ReplicaServer.class.getName());
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int SAVE_INTERVAL_MS = 1000;
 
   private final Path file;
-  private final Path legacyFile;
+  private final List<Path> sourceFiles;
   private final String bootId;
   private final Pattern contentPattern;
   private OptionalLong savedOffsetMs = OptionalLong.empty();
 
   /** The data directory must exist, since the mark's directory depends on its file system. */
   ClockReferenceFile(ReplicaConfig config, Hash clusterId) throws IOException {
-    this.file = resolveFile(config, clusterId);
-    this.legacyFile = config.dataDirectory().resolve(LEGACY_NAME);
+    this.file = ClockReferencePaths.resolveFile(config, clusterId);
+    this.sourceFiles = ClockReferencePaths.listFiles(config, clusterId);
     this.bootId = Files.readString(BOOT_ID_FILE).strip();
     this.contentPattern = Pattern.compile(Pattern.quote(bootId) + " (-?[0-9]{1,18})\n");
   }
 
-  /** Several replicas, also of different clusters, may share the mark's directory. */
-  public static Path resolveFile(ReplicaConfig config, Hash clusterId) throws IOException {
-    return MarkFile.selectDirectory(config).resolve(getNamePrefix(config) + clusterId.toHex());
-  }
-
   /** Deletes the member's references for all clusters, so that its next start has none. */
   public static void deleteFiles(ReplicaConfig config) throws IOException {
-    Files.deleteIfExists(config.dataDirectory().resolve(LEGACY_NAME));
+    Files.deleteIfExists(config.dataDirectory().resolve(ClockReferencePaths.LEGACY_NAME));
     try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(MarkFile.selectDirectory(config), getNamePrefix(config) + "*")) {
+        Files.newDirectoryStream(
+            MarkFile.selectDirectory(config), ClockReferencePaths.getNamePrefix(config) + "*")) {
       for (Path file : files) {
         Files.deleteIfExists(file);
       }
     }
   }
 
-  private static String getNamePrefix(ReplicaConfig config) {
-    return "clock-reference-" + config.member() + "-";
-  }
-
   /** Returns the stored offset, unless it is missing, damaged or of another boot. */
   OptionalLong readOffsetMs() throws IOException {
-    OptionalLong offsetMs = readOffsetMs(file);
-    return offsetMs.isPresent() ? offsetMs : readOffsetMs(legacyFile);
+    for (Path source : sourceFiles) {
+      OptionalLong offsetMs = readOffsetMs(source);
+      if (offsetMs.isPresent()) {
+        return offsetMs;
+      }
+    }
+    return OptionalLong.empty();
   }
 
   private OptionalLong readOffsetMs(Path path) throws IOException {

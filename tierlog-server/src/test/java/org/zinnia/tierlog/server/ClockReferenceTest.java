@@ -3,7 +3,10 @@ package org.zinnia.tierlog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.zinnia.tierlog.server.Conditions.waitUntil;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.zinnia.tierlog.server.config.ClockReferencePaths;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.runtime.BootClock;
@@ -279,9 +283,42 @@ class ClockReferenceTest {
             Files.createSymbolicLink(directory.resolve("keys"), mount),
             Files.createSymbolicLink(directory.resolve("data"), mount));
 
-    Path file = ClockReferenceFile.resolveFile(config, cluster.getEpoch().getClusterId());
+    Path file = ClockReferencePaths.resolveFile(config, cluster.getEpoch().getClusterId());
 
     assertThat(file.getParent()).isNotEqualTo(config.dataDirectory());
+  }
+
+  /** Bug 1386. The mark's directory changes if the earlier one becomes writable or read-only. */
+  @Test
+  void aReferenceInAnotherDirectoryOfTheMarkIsUsed() throws Exception {
+    closeServers();
+    for (int member = 0; member < TestCluster.MEMBER_COUNT; member++) {
+      Path file = getReferenceFile(member);
+      Files.move(file, cluster.getConfig(member).dataDirectory().resolve(file.getFileName()));
+    }
+    startServers();
+
+    assertStepStaysUnconfirmed();
+  }
+
+  /** Bug 1387. */
+  @Test
+  void formatDeletesTheReference() throws Exception {
+    closeServers();
+    ReplicaConfig config = cluster.getConfig(0);
+    Path file = getReferenceFile(0);
+    MoreFiles.deleteRecursively(config.dataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    try (DirectoryStream<Path> traces =
+        Files.newDirectoryStream(file.getParent(), "{mark,formatted,boundaries}-0-*")) {
+      for (Path trace : traces) {
+        Files.delete(trace);
+      }
+    }
+
+    DataDirectory.formatWithMark(
+        config, cluster.getEpoch().getGenesis(), /* allowsAbsentFounders= */ false);
+
+    assertThat(file).doesNotExist();
   }
 
   /** Starts the stopped servers first. */
@@ -351,7 +388,7 @@ class ClockReferenceTest {
   }
 
   private Path getReferenceFile(int member) throws IOException {
-    return ClockReferenceFile.resolveFile(
+    return ClockReferencePaths.resolveFile(
         cluster.getConfig(member), cluster.getEpoch().getClusterId());
   }
 

@@ -22,7 +22,7 @@ import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.GenesisFile;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
-import org.zinnia.tierlog.server.ClockReferenceFile;
+import org.zinnia.tierlog.server.config.ClockReferencePaths;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.runtime.BootClock;
 
@@ -85,7 +85,7 @@ class LabUpgradeTest {
       Files.deleteIfExists(dataDirectory.resolve("confirmed-date"));
       Files.writeString(dataDirectory.resolve("clock-reference"), bootId + " " + offsetMs + "\n");
       Files.writeString(
-          ClockReferenceFile.resolveFile(
+          ClockReferencePaths.resolveFile(
               ReplicaConfig.read(lab.getReplica(member).getConfigFile()),
               lab.getGenesis().computeClusterId()),
           bootId + " " + offsetMs + "\n");

@@ -54,6 +54,8 @@ public final class DataDirectory {
   public static void formatWithMark(
       ReplicaConfig config, Genesis genesis, boolean allowsAbsentFounders) throws IOException {
     writeStoreAndMark(config, genesis, allowsAbsentFounders).bindToKeys(config.keyDirectory());
+    // It is from an earlier log, whose clocks the founders may have corrected since.
+    Files.deleteIfExists(ClockReferencePaths.resolveFile(config, genesis.computeClusterId()));
   }
 
   /** Migrates a directory that is its member's latest. */

@@ -117,8 +117,7 @@ public final class MarkFile implements MarkStorage {
     dataDirectoryPath = data.resolve(name);
     Content latest = null;
     Path latestPath = null;
-    for (Path file :
-        List.of(keys.resolveSibling(name), data.resolveSibling(name), data.resolve(name))) {
+    for (Path file : listLocations(config, name)) {
       Content content = readLatestContent(file);
       if (content != null && (latest == null || content.generation() > latest.generation())) {
         latest = content;
@@ -131,6 +130,13 @@ public final class MarkFile implements MarkStorage {
     found = latest;
     lastGeneration = latest == null ? 0 : latest.generation();
     isOverwritable = path.equals(latestPath);
+  }
+
+  /** Returns the file {@code name} in each directory that {@link #selectDirectory} can return. */
+  static List<Path> listLocations(ReplicaConfig config, String name) {
+    Path keys = config.keyDirectory().toAbsolutePath().normalize();
+    Path data = config.dataDirectory().toAbsolutePath().normalize();
+    return List.of(keys.resolveSibling(name), data.resolveSibling(name), data.resolve(name));
   }
 
   /** Returns the directory that a replica writes its mark to. */
