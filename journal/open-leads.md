@@ -13,7 +13,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Cutoffs | A gateway with a gap may have skipped a cutoff, and accepts any key with its prefix. So a key that has the prefix and is also a UUIDv7 below the cutoff is not barred there. The fix of bug 1345 appears to close this; it was not run |
 | Archives | If pruning deletes a segment that bug 1252's fix holds, a later one may be released without a snapshot; one run did not show it. `DamageIsolator.readBlock` records no lost range for a hole that it already knows |
 | Clocks | While corrected clocks are behind the log's time, a confirmed step is not stored, so each restart of nearly all replicas needs `confirmed-date` again. A reference that could not be stored is not written again until it changes. Release 0.4.0 deletes its reference at SIGTERM, so a manual upgrade confirms a step. Catching up while the log's time stands still may inflate `LoadMeter.epochPeakRate` for the epoch |
-| Restarts | A restarted validator's longer timeouts count from its start, and its round's timer runs before it may vote. A packed lab's slow clock [hides that](packed-lab-restart.md) |
+| Restarts | A restarted validator's longer timeouts count from its start, and its round's timer runs before it may vote. That is [a cause of bug 74](packed-lab-restart.md) |
 | Recorded checks | Seen once: a former liar that stayed `recovering in lane 0` for 75 s |
 | Marks | The mark is on the data volume, without consent, if the keys are there. A snapshot of that volume is then an unnoticed rollback, as documented. A host with one volume has no better location |
 

@@ -59,4 +59,4 @@ From the replicas' logs, in seconds after the last replica listens. The host was
 The replicas now listen about 5 s earlier, so the wait is counted from an earlier moment. Their replay then shares a saturated machine with 8,000 handshakes and with the compilers, which take over eight cores.
 Cold leaders then miss their timeouts until about second 18. Letting the single batch fill the whole window did not help: 29.4 and 25.8 s.
 
-[The next attempt](packed-lab-restart.md) tried no dial and no view timer until a restarted replica has executed its log again, and kept the slow clock of `lab up` after a power cut.
+[The next attempt](packed-lab-restart.md) tried no dial and no view timer until a restarted replica has executed its log again, and the slow clock of `lab up` after a power cut. It kept neither.

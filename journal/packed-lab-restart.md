@@ -2,8 +2,8 @@
 
 **Problem.** After a power cut, 100 members at 500/s [waited 23 to 26 s](packed-lab-feedback.md), and 13 to 16 s on `2df30fc`.
 
-**Result.** Cold leaders are no longer deposed, and the time from the restart to the saves is about that of `2df30fc`. **The wait after the last replica listens is still 0.2 to 2.7 s longer.**
-Only the lab has changed. Neither the split nor 28 members gain anything.
+**Result. Nothing was kept.** A slow clock for the lab's restarted replicas (`5bf5aa79`) saved the cold leaders, and left a wait that was 0.2 to 2.7 s longer than `2df30fc`'s.
+An independent model tester judged that a change of the fault test's timing, since `tierlog start` has no such clock, so it was reverted. The tables below call it *the fix*. It does confirm the cause: cold leaders are deposed by timers that start too early.
 
 All runs had a guest with 32 vCPUs of AMD EPYC to themselves, and the continental network. *Wait* is the longest one after the last replica listens.
 *Outage* runs from the restart until all instructions are saved that were due by 5 s after it. Starting to listen later cannot shorten that.
@@ -20,9 +20,9 @@ All runs had a guest with 32 vCPUs of AMD EPYC to themselves, and the continenta
 
 The machine has 800 core-seconds in the first 25 s. Compilers took about 230, the starts about 100, and execution 30 to 115, depending on the age of the last snapshot.
 
-## The fix
+## The slow clock, reverted
 
-A fault that restarts all members of a packed lab now gives them the slow clock of `lab up`. A leader may be faulty by then, so this clock also doubles its speed after a timeout without a commit: 2 s times the replicas per core.
+A fault that restarted all members of a packed lab gave them the slow clock of `lab up`. A leader may be faulty by then, so this clock also doubles its speed after a timeout without a commit: 2 s times the replicas per core.
 
 Ten cuts of one lab, 43 s apart, in the order with, without, without, with, and so on:
 
@@ -48,9 +48,9 @@ The whole scenario, with a new lab for each run, in turn. Everything was saved, 
 
 The first run shows no gain. `2df30fc` listens 1 to 3.5 s later, which is why its wait is shorter at a similar outage.
 
-**Tests.** `LabCommandTest.onlyARestartOfAWholePackedLabStartsTheClocksSlowly` runs four processes with the packed option, and `StartupClockTest.eachStepTimeoutWithoutACommitDoublesTheSpeed` checks the bound. Each failed without its part of the fix. Neither covers the overload.
+**Tests,** reverted with it. `LabCommandTest.onlyARestartOfAWholePackedLabStartsTheClocksSlowly` runs four processes with the packed option, and `StartupClockTest.eachStepTimeoutWithoutACommitDoublesTheSpeed` checks the bound. Each failed without its part of the fix. Neither covers the overload.
 
-**Cost.** A fault right after such a restart is noticed later. With 100 replicas on 32 cores, the clocks run at full speed after 25 s at most, and have then lost 19 s. That is calculated, not measured.
+**Its cost.** A fault right after such a restart is noticed later. With 100 replicas on 32 cores, the clocks run at full speed after 25 s at most, and have then lost 19 s. That is calculated, not measured.
 A packed lab no longer shows how replicas with ordinary timers restart on an overloaded machine. If the fault's command is killed during the restart, `lab up` must resume the clocks.
 
 ## Changes of the protocol, not kept

@@ -3,7 +3,7 @@
 **Found by** the project's own measurements. After a split, 100 members at 500/s waited 8.5 to 15 s or collapsed on `45cf79e3`, and 3 to 4 s on `2df30fc`.
 300 members collapsed under a ramp. [The earlier entry](bug-74-packed-lab.md) has the failed starts.
 
-**Result.** The ramp's collapse is fixed: see [the second attempt](../packed-lab-feedback.md), and [the third](../packed-lab-restart.md) for the power cut, whose wait is still up to 2.7 s longer than under 0.3.0. Some splits still miss the 5 s.
+**Result.** The ramp's collapse is fixed: see [the second attempt](../packed-lab-feedback.md), and [the third](../packed-lab-restart.md) for the power cut, which kept no change. That wait is 20 to 26 s, and 13 to 18 s under 0.3.0. Some splits still miss the 5 s.
 This entry is the first attempt, after which the ramp still collapsed.
 
 All runs had a guest with 32 vCPUs of AMD EPYC to themselves, and the continental network. Its host had other tenants. *Withheld* is the time for which the vCPUs waited for the host.

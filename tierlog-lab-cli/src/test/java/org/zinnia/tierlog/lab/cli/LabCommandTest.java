@@ -8,7 +8,6 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -21,9 +20,7 @@ import org.zinnia.tierlog.cli.Tierlog;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
-import org.zinnia.tierlog.lab.cluster.LabLauncher;
 import org.zinnia.tierlog.lab.cluster.Polling;
-import org.zinnia.tierlog.lab.cluster.StartupClock;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -88,23 +85,6 @@ class LabCommandTest {
   }
 
   @Test
-  void onlyARestartOfAWholePackedLabStartsTheClocksSlowly() throws IOException {
-    String slowStartOption = "-D" + StartupClock.SLOW_START_PROPERTY + "=true";
-    runSuccessfully("lab up --members 4 --jvm-option=-D" + LabLauncher.PACKED_PROPERTY + "=true");
-    saveInstruction("before the faults");
-
-    runSuccessfully("lab fault cut_power all --duration-s 0");
-    assertThat(listReplicaCommands())
-        .hasSize(MEMBER_COUNT)
-        .allMatch(command -> command.contains(slowStartOption));
-    saveInstruction("after a power cut");
-
-    runSuccessfully("lab fault crash members:1 --duration-s 0");
-    assertThat(listReplicaCommands().get(1)).doesNotContain(slowStartOption);
-    saveInstruction("after a crash");
-  }
-
-  @Test
   void reportsWhyAReplicaCannotStart() {
     Result result = runCommand("lab up --members 4 --jvm-option=-XX:+NoSuchOption");
 
@@ -146,14 +126,6 @@ class LabCommandTest {
                   receipt.getId().sequence(),
                   Hash.compute(instruction).toHex()));
     }
-  }
-
-  private List<String> listReplicaCommands() throws IOException {
-    List<String> commands = new ArrayList<>();
-    for (JsonNode pid : readStatus().findValues("pid")) {
-      commands.add(Files.readString(Path.of("/proc", pid.asString(), "cmdline")));
-    }
-    return commands;
   }
 
   private JsonNode readStatus() {

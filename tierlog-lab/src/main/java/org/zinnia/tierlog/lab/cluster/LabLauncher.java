@@ -16,8 +16,6 @@ public final class LabLauncher {
   /** The system property that tells a replica of a large lab that it shares its cores. */
   public static final String PACKED_PROPERTY = "tierlog.lab.packed";
 
-  static final String PACKED_OPTION = "-D" + PACKED_PROPERTY + "=true";
-
   /** In a smaller lab, neither the leaders' work nor the retries of a start matter. */
   private static final int MIN_PACKED_MEMBERS = 64;
 
@@ -118,7 +116,7 @@ public final class LabLauncher {
       }
       List<String> jvmOptions = new ArrayList<>(selectReplicaSizing(sizing).createOptions());
       if (isPacked(members.size(), sizing)) {
-        jvmOptions.add(PACKED_OPTION);
+        jvmOptions.add("-D" + PACKED_PROPERTY + "=true");
         // Without the optimising compiler, the training run only has to load the classes.
         jvmOptions.add("-Dtierlog.training.transfers=500");
       }

@@ -23,11 +23,6 @@ public final class ReplicaProcesses {
   private static final Duration CLEAN_STOP_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration KILL_TIMEOUT = Duration.ofMinutes(2);
 
-  /**
-   * Times the replicas per core, this is the step timeout of a {@link StartupClock} after a fault.
-   */
-  private static final long STEP_TIMEOUT_CORE_MS = 2000;
-
   private final LabDirectory lab;
 
   public ReplicaProcesses(LabDirectory lab) {
@@ -66,34 +61,12 @@ public final class ReplicaProcesses {
    */
   List<Integer> startReplicas(Collection<Integer> members, boolean startsSlowly)
       throws IOException {
-    return startReplicas(members, startsSlowly, StartupClock.NO_STEP_TIMEOUT_MS);
-  }
-
-  /**
-   * Like {@link #startReplicas(Collection)}, after a fault. If {@code members} are all members of a
-   * packed lab and none is running, their clocks start slowly. The caller must therefore call
-   * {@link #resumeClocks} once they listen.
-   */
-  public List<Integer> restartReplicas(Collection<Integer> members) throws IOException {
-    if (!members.containsAll(lab.getMembers())
-        || !findProcesses(members).isEmpty()
-        || !ReplicaRuntime.readJavaCommand(lab).contains(LabLauncher.PACKED_OPTION)) {
-      return startReplicas(members);
-    }
-    int coreCount = Math.min(members.size(), Runtime.getRuntime().availableProcessors());
-    return startReplicas(
-        members, /* startsSlowly= */ true, STEP_TIMEOUT_CORE_MS * members.size() / coreCount);
-  }
-
-  private List<Integer> startReplicas(
-      Collection<Integer> members, boolean startsSlowly, long stepTimeoutMs) throws IOException {
     return LabLock.applyChange(
         lab.getRoot(),
         () -> {
           List<Integer> startedMembers = new ArrayList<>();
           List<String> javaCommand = new ArrayList<>(ReplicaRuntime.readJavaCommand(lab));
           javaCommand.add("-D" + StartupClock.SLOW_START_PROPERTY + "=" + startsSlowly);
-          javaCommand.add("-D" + StartupClock.STEP_TIMEOUT_PROPERTY + "=" + stepTimeoutMs);
           for (int member : members) {
             if (findProcess(member).isEmpty()) {
               startReplica(lab.getReplica(member), javaCommand);
@@ -113,7 +86,7 @@ public final class ReplicaProcesses {
   }
 
   /** Resumes the {@link StartupClock} of those of {@code members} that are running. */
-  public void resumeClocks(Collection<Integer> members) throws IOException {
+  void resumeClocks(Collection<Integer> members) throws IOException {
     for (int member : members) {
       if (findProcess(member).isPresent()) {
         Files.writeString(lab.getReplica(member).getResumeFile(), "");

@@ -197,7 +197,7 @@ final class FaultInjector {
 
   private List<Integer> startReplicas() throws IOException {
     List<Integer> started =
-        processes.restartReplicas(
+        processes.startReplicas(
             excludeAffected(localMembers, FaultEffect.STOPPED, FaultEffect.FULL_DISK));
     List<Integer> paused = new ArrayList<>(started);
     paused.removeAll(excludeAffected(started, FaultEffect.PAUSED));
@@ -207,14 +207,10 @@ final class FaultInjector {
 
   private void waitUntilListening(List<Integer> members) throws IOException, InterruptedException {
     List<Integer> pending = new ArrayList<>(members);
-    try {
-      if (!Polling.waitUntil(START_TIMEOUT, () -> removeListening(pending))) {
-        throw new IOException(
-            "members %s do not listen %d s after their start"
-                .formatted(pending, START_TIMEOUT.toSeconds()));
-      }
-    } finally {
-      processes.resumeClocks(members);
+    if (!Polling.waitUntil(START_TIMEOUT, () -> removeListening(pending))) {
+      throw new IOException(
+          "members %s do not listen %d s after their start"
+              .formatted(pending, START_TIMEOUT.toSeconds()));
     }
   }
 

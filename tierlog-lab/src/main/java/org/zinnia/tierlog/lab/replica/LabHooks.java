@@ -39,9 +39,7 @@ final class LabHooks extends Liar {
   private final TraceFile traceFile;
   private final ReplicaTracer tracer;
   private final StartupClock clock =
-      new StartupClock(
-          Boolean.getBoolean(StartupClock.SLOW_START_PROPERTY),
-          Long.getLong(StartupClock.STEP_TIMEOUT_PROPERTY, StartupClock.NO_STEP_TIMEOUT_MS));
+      new StartupClock(Boolean.getBoolean(StartupClock.SLOW_START_PROPERTY));
   private volatile ActiveFaults faults = ActiveFaults.NONE;
   private volatile long clockOffsetMs;
 

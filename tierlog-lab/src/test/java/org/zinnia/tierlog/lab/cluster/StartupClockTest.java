@@ -24,21 +24,6 @@ class StartupClockTest {
   }
 
   @Test
-  void eachStepTimeoutWithoutACommitDoublesTheSpeed() {
-    StartupClock clock = new StartupClock(/* startsSlowly= */ true, /* stepTimeoutMs= */ 1600);
-    assertThat(clock.readTimeMs(10_000)).isZero();
-    clock.resumeClock();
-
-    assertThat(clock.convertDeadlineMs(1000)).isEqualTo(11_600);
-    assertThat(clock.readTimeMs(11_600)).isEqualTo(100);
-    assertThat(clock.readTimeMs(12_400)).isEqualTo(200);
-    clock.onCommitted();
-    assertThat(clock.readTimeMs(12_400 + 2 * 1600)).isEqualTo(200 + 400 + 800);
-    assertThat(clock.isSlow()).isFalse();
-    assertThat(clock.convertDeadlineMs(1400 + 5000)).isEqualTo(15_600 + 5000);
-  }
-
-  @Test
   void anOrdinaryStartRunsInRealTime() {
     assertThat(new StartupClock(/* startsSlowly= */ false).readTimeMs(1234)).isEqualTo(1234);
   }
