@@ -7,8 +7,9 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In three later runs, with heaps that rows had filled, none ended there. A jar that fills the heap outside its rows was not tried |
 | Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none. If the hosts have lost theirs, a prompt `propose` still misses an observer (1400). A replica that has committed a discarded boundary exits without `DeferredExit`; only an ignored or absent one can have one. The check of next keys does not ask a promoted site that only the carried changes list; if it stops between `propose` and `submit` while another member lacks its keys, the log can stop (1407). The simulator lets voters reach observers without their connections (1364) |
 | Discarded boundaries | The replaceable chain in `waitUntilListed` has no test. `fetchBoundaries` does not catch an `IllegalArgumentException` from a replica's chain. `verifyEvidence` lacks the check for one log. A replica that has stored a joined chain needs an empty disk. Clusters that 0.1.0 founded were not tried |
+| Carried changes | Two carried moves may halt the log although no key is lost. `ReplicaKeyring` caches keys by configuration number, which a later term can now reassign without a restart (1411), and `FreshnessProxy` could cache a discarded key. `watchProgress` ends for good on a removal that a later term gives up |
 | Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun. A lagging replica still calls a new member invalid if the read's floor does not cover its boundary; the SDK fails over (1401) |
-| Gateway | `UnknownIndexes` does not compare the entry with the key, and relies on the writer's ownership of that identifier. A dropped prefix is not restored if the gap is that of a lost block, so its repeated requests get 410 (1393). Seen once, with a retention of 16 s: a standby kept skipping records although a writer ran |
+| Gateway | `UnknownIndexes` does not compare the entry with the key, and relies on the writer's ownership of that identifier. A dropped prefix is not restored if the gap is that of a lost block, so its repeated requests get 410 (1393). Since bug 1390, a lying voter that keeps pruned records could serve one each 2 s, and so hold up a gateway that has a complete checkpoint; a slow honest one did not. Seen once, with a retention of 16 s: a standby kept skipping records although a writer ran |
 | Lost keys | Seen once: the log stalled for a retention period while one table was wiped and the other replaced by an old copy. The wiped standby reported ready before it had restored a key. Unknown keys got `outcome_unknown` for 13 s, and nothing was paid twice |
 | Cutoffs | A gateway with a gap may have skipped a cutoff, and accepts any key with its prefix. So a key that has the prefix and is also a UUIDv7 below the cutoff is not barred there. The fix of bug 1345 appears to close this; it was not run |
 | Archives | If pruning deletes a segment that bug 1252's fix holds, a later one may be released without a snapshot; one run did not show it. `DamageIsolator.readBlock` records no lost range for a hole that it already knows |
