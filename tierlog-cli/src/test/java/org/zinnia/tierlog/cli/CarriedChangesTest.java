@@ -2,22 +2,34 @@ package org.zinnia.tierlog.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.grpc.Metadata;
+import io.grpc.ServerCall;
+import io.grpc.ServerCallHandler;
+import io.grpc.ServerInterceptor;
+import io.grpc.Status;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
+import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Signer;
@@ -26,6 +38,9 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.RetroactiveUpgrade;
+import org.zinnia.tierlog.replica.DiscardedEpochException;
+import org.zinnia.tierlog.server.ReplicaFailureException;
+import org.zinnia.tierlog.server.ReplicaServer;
 import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 
@@ -314,6 +329,146 @@ class CarriedChangesTest {
         .contains("members [2] lack", "names no running process of members [3]");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1407: submit does not ask a site that only the carried changes list",
+      withExceptions = AssertionError.class)
+  void aPromotedSiteThatStopsAfterTheDraftDoesNotCountTowardTheQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    rotateReplicaKeys(2, "");
+    cluster.generateKeys(4);
+    cluster.applyChanges("--add-member " + cluster.getKeyDirectory(4) + "/member.json");
+    cluster.startReplica(4);
+    cluster.waitUntilActive(4);
+    cluster.stopReplica(4);
+    restoreOldKeys(2);
+    loseDataDirectories(/* keepsBoundaries= */ true);
+    FileTrees.deleteTree(cluster.getDataDirectory(4));
+    cluster.startReplica(4);
+    String files = collectSignatures(proposePlan(""), "");
+    cluster.stopReplica(4);
+
+    assertThat(submitUntilChecked(files))
+        .contains("members [2] lack", "members [4] do not answer", "leaves no quorum");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1420: submit counts a moved member by the process on its old host",
+      withExceptions = AssertionError.class)
+  void theOldHostOfAMovedMemberDoesNotCountTowardTheQuorumWithKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    rotateReplicaKeys(2, "");
+    rotateReplicaKeys(
+        1,
+        "--peer-address %s --client-address %s"
+            .formatted(cluster.findFreeAddress(), cluster.findFreeAddress()));
+    restoreOldKeys(1);
+    restoreOldKeys(2);
+    loseDataDirectories(/* keepsBoundaries= */ true);
+
+    // A refusal for a timeout of member 0 or 3 must not make the test pass.
+    assertThat(submitUntilChecked(collectSignatures(proposePlan(""), "")))
+        .contains("leaves no quorum", "members [1")
+        .doesNotContain("do not answer");
+  }
+
+  @Test
+  @Timeout(400)
+  @ExpectedToFail(
+      value = "Bug 1421: the voter keeps the TLS certificate of a rotation that a plan gave up",
+      withExceptions = AssertionError.class)
+  void anEmptiedVoterJoinsALogThatHasGivenUpTheRotationOfItsKeys() throws Exception {
+    cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
+    rotateReplicaKeys(3, "");
+    for (int member : MEMBERS) {
+      cluster.waitUntilActive(member);
+    }
+    List.of(1, 2, 3).forEach(cluster::stopReplica);
+    FileTrees.deleteTree(cluster.getDataDirectory(3));
+
+    // With only its new keys, voter 3 cannot start without the boundary. Its client API is down
+    // until the log resumes.
+    AtomicBoolean isReachable = new AtomicBoolean();
+    cluster.setInterceptor(createOutageInterceptor(isReachable));
+    cluster.startReplica(3, cluster.getGenesis().members().getFirst().clientAddress());
+    cluster.setInterceptor(createOutageInterceptor(new AtomicBoolean(true)));
+    restoreOldKeys(3);
+    Files.move(
+        directory.resolve("new-keys-3"),
+        ReplicaKeyring.resolveNextDirectory(cluster.getKeyDirectory(3)));
+    cluster.stopReplica(0);
+    for (int member : List.of(0, 1, 2)) {
+      FileTrees.deleteTree(cluster.getDataDirectory(member));
+      DataDirectory.format(cluster.getDataDirectory(member), cluster.getGenesis(), member);
+      cluster.startReplica(member);
+    }
+    String options = "--ignore-member 3 --give-up-changes 1 ";
+    submitPlan(proposePlan(options), options).assertSuccess();
+    isReachable.set(true);
+
+    ReplicaServer voter = cluster.getServer(3);
+    AtomicBoolean needsRestart = new AtomicBoolean();
+    Thread.startVirtualThread(
+        () ->
+            needsRestart.set(
+                catchThrowable(voter::awaitTermination) instanceof ReplicaFailureException failure
+                    && failure.getCause() instanceof DiscardedEpochException));
+    assertThat(
+            Polling.waitUntil(
+                Duration.ofSeconds(10), () -> voter.getStatus().isActive() || needsRestart.get()))
+        .as("voter 3 joins the resumed log, or stops to drop the discarded boundary")
+        .isTrue();
+  }
+
+  private static ServerInterceptor createOutageInterceptor(AtomicBoolean isReachable) {
+    return new ServerInterceptor() {
+      @Override
+      public <Q, R> ServerCall.Listener<Q> interceptCall(
+          ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
+        if (isReachable.get()) {
+          return next.startCall(call, headers);
+        }
+        call.close(Status.UNAVAILABLE, new Metadata());
+        return new ServerCall.Listener<>() {};
+      }
+    };
+  }
+
+  /** Keeps a copy of the replaced keys for {@link #restoreOldKeys}. */
+  private void rotateReplicaKeys(int member, String keygenOptions) throws Exception {
+    copyTree(cluster.getKeyDirectory(member), directory.resolve("old-keys-" + member));
+    cluster.updateMember(member, "--rotate replica " + keygenOptions);
+    cluster.waitUntilActive(member);
+  }
+
+  private void restoreOldKeys(int member) throws IOException {
+    Files.move(cluster.getKeyDirectory(member), directory.resolve("new-keys-" + member));
+    Files.move(directory.resolve("old-keys-" + member), cluster.getKeyDirectory(member));
+  }
+
+  /**
+   * Returns the output of {@code recovery submit}, which is interrupted once it has accepted the
+   * plan and waits for the term.
+   */
+  private String submitUntilChecked(String files) throws Exception {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    String[] arguments = formatRecoveryCommand("submit", 0, "client", files).split(" +");
+    Thread command =
+        Thread.startVirtualThread(
+            () -> Tierlog.createCommandLine().setOut(writer).setErr(writer).execute(arguments));
+    try {
+      Polling.waitUntil(
+          Duration.ofSeconds(60),
+          () -> !command.isAlive() || output.toString().contains("the replicas wait"));
+      return output.toString();
+    } finally {
+      command.interrupt();
+      command.join();
+    }
+  }
+
   /** Bug 1235: the discarded log has never let the second jar apply its record. */
   @Test
   void anUpgradeThatARetroactiveOneHasReplacedIsNotCarried() throws Exception {
@@ -438,6 +593,11 @@ class CarriedChangesTest {
   }
 
   private CommandResult submitPlan(Path plan, String options) {
+    return runRecovery("submit", 0, "client", options + collectSignatures(plan, options));
+  }
+
+  /** Returns the names of the plan file and of a quorum's signature files, separated by spaces. */
+  private String collectSignatures(Path plan, String options) {
     String files = plan.toString();
     for (int member = 0; member < 3; member++) {
       Path signature = createPath();
@@ -445,7 +605,7 @@ class CarriedChangesTest {
           .assertSuccess();
       files += " " + signature;
     }
-    return runRecovery("submit", 0, "client", options + files);
+    return files;
   }
 
   private Path proposePlan(String options) {
@@ -465,12 +625,18 @@ class CarriedChangesTest {
 
   private CommandResult runRecovery(String command, int member, String keyKind, String arguments) {
     return CommandResult.runCommand(
-        "recovery %s --genesis %s --member %d --key %s/%s.key --give-up-from-index 0 %s",
-        command,
-        cluster.getGenesisFile(),
-        member,
-        cluster.getKeyDirectory(member),
-        keyKind,
-        arguments);
+        "%s", formatRecoveryCommand(command, member, keyKind, arguments));
+  }
+
+  private String formatRecoveryCommand(
+      String command, int member, String keyKind, String arguments) {
+    return "recovery %s --genesis %s --member %d --key %s/%s.key --give-up-from-index 0 %s"
+        .formatted(
+            command,
+            cluster.getGenesisFile(),
+            member,
+            cluster.getKeyDirectory(member),
+            keyKind,
+            arguments);
   }
 }
