@@ -5,7 +5,7 @@ Independent model testers noted these without showing them twice. Unless a row s
 | Subject | Lead |
 |---|---|
 | Jars | Seen once: a nearly full heap ends all replicas at a retroactive record. In three later runs, with heaps that rows had filled, none ended there. A jar that fills the heap outside its rows was not tried |
-| Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none. If the hosts have lost theirs, a prompt `propose` still misses an observer (1400). A replica that has committed a discarded boundary exits without `DeferredExit`; only an ignored or absent one can have one. The check of next keys does not ask a promoted site that only the carried changes list; if it stops between `propose` and `submit` while another member lacks its keys, the log can stop (1407). The simulator lets voters reach observers without their connections (1364) |
+| Plans | A pruned follower needs `archive import` to be a source, as documented. `submit` checks the keys of a carried record, but not its jar or protocol version. Replicas of 0.4.0 report no retained boundaries, since they keep none. If the hosts have lost theirs, a prompt `propose` still misses an observer (1400). A replica that has committed a discarded boundary exits without `DeferredExit`; only an ignored or absent one can have one. The simulator lets voters reach observers without their connections (1364) |
 | Discarded boundaries | The replaceable chain in `waitUntilListed` has no test. `fetchBoundaries` does not catch an `IllegalArgumentException` from a replica's chain. `verifyEvidence` lacks the check for one log. A replica that has stored a joined chain needs an empty disk. Clusters that 0.1.0 founded were not tried |
 | Carried changes | Two carried moves may halt the log although no key is lost. `ReplicaKeyring` caches keys by configuration number, which a later term can now reassign without a restart (1411), and `FreshnessProxy` could cache a discarded key. `watchProgress` ends for good on a removal that a later term gives up |
 | Callers | A forged readiness record now costs its sender 50 ms of budget, but the flood that had cost 0.55 cores was not rerun. A lagging replica still calls a new member invalid if the read's floor does not cover its boundary; the SDK fails over (1401) |
@@ -23,6 +23,8 @@ Refuted: a partly deleted `keys/previous` blocked no update, for ten sets of mis
 ## Gaps in the tests
 
 - `ExecutionBudgetTest`'s case of a lying leader is weaker than its original, by an independent model tester's reading: it checks inclusion instead of the vote.
+- Bug 1422 has no test, and its cause is not verified.
+- `GovernanceCluster` releases a port before its replica binds it. Another test JVM took one once, with ten running at a time.
 - The plans of `simulate` never have a change to carry, and its replicas make no boundary offers.
 - Most seeded tests, `simulate liars` and `simulate load` found their clusters at protocol version 4, because the cluster id decides each seed's scenario. `simulate` and `CombinedFaultsTest` use version 5.
 - Every script that signs a plan from backups now needs `--give-up-from-index`. One that stages this build as version 4 over 0.3.0 must go through 0.4.0.

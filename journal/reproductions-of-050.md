@@ -44,6 +44,22 @@ The checker now has the terms of reservations and `PDNG`, and noticed 47 of 47 p
 
 On `e16ea5c3`, 3,800 seeds from 2000000 with four members held, as did 1,000 from 2100000 with five and 200 from 2200000 with eight.
 On `ff0f1dfc`, one of 8,000 from 3000000 with four members [violated an invariant](bugs/bug-1354-lane-signature-before-recovery.md).
+On `5b7414e7`, 5,000 from 4000000 with four members held. Four on slow networks needed up to 5.3 s to recover, and no other over 5 s.
+
+## All scripts, on `a452cb24` and `fa839a02`
+
+175 of 193 held on `a452cb24`. Sixteen of the others needed an adaptation or a repeat on a less busy machine, and held on later commits. `anonymous_caller_bypasses_freshness_limit` and `rolling_disk_replacement` failed in their set-up on the saturated machine. The two timed scripts were not among the 193.
+The adaptations are those of the first table, and these. An independent model tester found six of the 23 files weaker, and made them as strict.
+
+| Script | Adaptation |
+|---|---|
+| `lost_archive` | Stops the replica, which now stays up without its archive |
+| `readiness_query_stops_all_replicas` | Wraps the description in an unsigned governance record |
+| `gateway_repeated_post_after_plan_unpaid` | Requires that the unchanged post and void move nothing, and then names the new ids |
+| The plans that must not drop a payment | Require the refusal, or consent only above the payment's index |
+
+A rebuilt recorded check held on `a452cb24` with liars, plans that give up blocks, retention, lost keys with TLS, standbys and jars, and noticed 54 of 54 planted errors. Five earlier runs had reported errors of the checker, or documented behaviour.
+Its labs shared saturated cores, so up to three quarters of the gateways' requests failed. It had no S3 and only one committee.
 
 ## All fixes against 0.4.0
 
