@@ -45,6 +45,7 @@ The checker now has the terms of reservations and `PDNG`, and noticed 47 of 47 p
 On `e16ea5c3`, 3,800 seeds from 2000000 with four members held, as did 1,000 from 2100000 with five and 200 from 2200000 with eight.
 On `ff0f1dfc`, one of 8,000 from 3000000 with four members [violated an invariant](bugs/bug-1354-lane-signature-before-recovery.md).
 On `5b7414e7`, 5,000 from 4000000 with four members held. Four on slow networks needed up to 5.3 s to recover, and no other over 5 s.
+So did 1,000 from 4200000 with seven members, and 14,000 from 4100000 with four members, retention and disk loss. Of those, 27 on slow networks needed over 5 s, and at most 8.5 s.
 
 ## All scripts, on `a452cb24` and `fa839a02`
 
@@ -61,6 +62,17 @@ The adaptations are those of the first table, and these. An independent model te
 A rebuilt recorded check held on `a452cb24` with liars, plans that give up blocks, retention, lost keys with TLS, standbys and jars, and noticed 54 of 54 planted errors. Five earlier runs had reported errors of the checker, or documented behaviour.
 Its labs shared saturated cores, so up to three quarters of the gateways' requests failed. It had no S3 and only one committee.
 
+## All scripts and the recorded check, on `5b7414e7`
+
+Every script ran, except that of bug 72, which the last table covers. 190 held at once. `retry_slow_link_livelock` [fails in some runs](bugs/bug-1388-rerun-over-slow-link-times-out.md).
+`gateway_settled_key_reported_unknown` got a documented 503 in its set-up, and held in a second run. Two held once their restart under another time also wrote `confirmed-date`; nobody has reviewed that adaptation.
+
+| Case of the recorded check | Result |
+|---|---|
+| A liar; a plan with retention; standbys; jars; an upgrade from 0.4.0 under load | Held |
+| A plan that gives up blocks | Four reports. Between the restore and the new term, `submit` exited with 2 for a client key that the backups did not list. That is documented, and the same command paid afterwards. The checker has no allowance for it |
+| Lost keys, with TLS | Held without other faults. Two runs with faults had no violation, but no verdict: the gateways rebuilt their tables without a gap, probably from a voter that had pruned less (bug 1390) |
+
 ## All fixes against 0.4.0
 
 Three alternating runs on 32 cores of an AMD EPYC guest. Everything was saved. In the last run of `ff0f1dfc` the host withheld 7% of the CPU, and in the others at most 2%.
@@ -70,3 +82,11 @@ Three alternating runs on 32 cores of an AMD EPYC guest. Everything was saved. I
 | 28 members at 10,000/s: longest wait after the split, s | 3.0, 2.7, 2.4 | 2.7, 2.6, 4.1 |
 | The same after the power cut, s | 8.2, 7.9, 8.0 | 6.8, 7.2, 12.8 |
 | 4 members at 120,000/s: p99, ms | 296, 297, 344 | 297, 293, 359 |
+
+The same for `8ced57c8`, with 28 members. Everything was saved. The power cut took longer than under 0.4.0 in each pair of runs.
+
+| Figure | `45cf79e3` | `8ced57c8` |
+|---|---|---|
+| Longest wait after the split, s | 3.0, 2.7, 2.7 | 3.1, 2.9, 3.3 |
+| The same after the power cut, s | 6.1, 7.2, 7.1 | 7.6, 7.8, 7.4 |
+| CPU time of the run, s | 2,665, 2,658, 2,621 | 2,692, 2,641, 2,744 |
