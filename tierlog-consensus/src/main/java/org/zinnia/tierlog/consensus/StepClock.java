@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.consensus;
 
+import org.zinnia.tierlog.protocol.cluster.Timing;
+
 /**
  * The time of the current step, as the shell supplied it, and the earliest time at which a state
  * machine needs another. Logic is level-triggered: each poll re-examines the state, and each
@@ -15,6 +17,7 @@ public final class StepClock {
   private long nextPollMs = Long.MAX_VALUE;
   private ProposalTracer tracer = ProposalTracer.NONE;
   private int queueDelayUs = BUSY_QUEUE_DELAY_US;
+  private int paceMs;
 
   public StepClock(long nowMs, long wallClockMs) {
     this.originMs = nowMs;
@@ -49,6 +52,23 @@ public final class StepClock {
 
   public void setQueueDelayUs(int delayUs) {
     queueDelayUs = delayUs;
+  }
+
+  /**
+   * Returns the <em>pace</em>: by how much a quorum is slower than the parameters assume. It is 0
+   * in a healthy cluster, and is added to every interval and round trip. Read it at each use.
+   */
+  public int getPaceMs() {
+    return paceMs;
+  }
+
+  public void setPaceMs(int paceMs) {
+    this.paceMs = paceMs;
+  }
+
+  /** Returns an epoch's {@code timing} at the current pace. Do not keep it beyond the step. */
+  public Timing applyPace(Timing timing) {
+    return timing.withPace(paceMs);
   }
 
   /** Returns the shell's tracer, whose clock also advances within a step. */

@@ -16,21 +16,23 @@ class TimingTest {
       @ForAll @IntRange(min = 1, max = 200_000) int intervalMs,
       @ForAll @IntRange(max = 200_000) int laneSlackMs,
       @ForAll @IntRange(max = 200_000) int blockSlackMs,
-      @ForAll @IntRange(min = 1, max = 600_000) int resendTimeoutMs) {
+      @ForAll @IntRange(min = 1, max = 600_000) int resendTimeoutMs,
+      @ForAll @IntRange(max = 5000) int paceMs) {
     int minTimeoutMs = 4 * roundTripMs + intervalMs;
     Timing timing =
         Timing.derive(
-            new Parameters(
-                roundTripMs,
-                intervalMs,
-                intervalMs,
-                minTimeoutMs + laneSlackMs,
-                minTimeoutMs + blockSlackMs,
-                resendTimeoutMs,
-                0,
-                8 << 20,
-                1000,
-                ""));
+                new Parameters(
+                    roundTripMs,
+                    intervalMs,
+                    intervalMs,
+                    minTimeoutMs + laneSlackMs,
+                    minTimeoutMs + blockSlackMs,
+                    resendTimeoutMs,
+                    0,
+                    8 << 20,
+                    1000,
+                    ""))
+            .withPace(paceMs);
 
     assertThat(
             List.of(
