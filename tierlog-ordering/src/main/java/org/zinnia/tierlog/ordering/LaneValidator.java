@@ -8,6 +8,8 @@ import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -96,12 +98,12 @@ public final class LaneValidator extends TierHost implements LaneVoter {
           getCollectors().onVote(sender, vote);
         }
       }
-      case PeerMessage.BundleForward forward -> {
+      case MempoolMessage.BundleForward forward -> {
         mempool.setView(engine.getView(), engine.getLeader());
         mempool.offerBundle(sender, forward.route(), bundles.getFirst());
       }
 
-      case PeerMessage.RelayReport report -> publisher.onRelayReport(sender, report);
+      case DisseminationMessage.RelayReport report -> publisher.onRelayReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
@@ -259,7 +261,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     lane.addVerifiedCertificate(certificate);
     publisher.onCommit(certificate);
     if (engine.getLeader() == outbox.getSelf()) {
-      outbox.send(topLayerLeader.getAsInt(), new PeerMessage.LaneCommit(certificate));
+      outbox.send(topLayerLeader.getAsInt(), new DisseminationMessage.LaneCommit(certificate));
     }
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -46,9 +47,9 @@ final class DiscardedLogFilter {
    */
   boolean isDiscarded(PeerMessage.Scoped message) {
     return switch (message) {
-      case PeerMessage.BlockResponse answer ->
+      case OrderingMessage.BlockResponse answer ->
           isAnyDiscarded(answer.blocks(), answer.certificate());
-      case PeerMessage.Agreement _, PeerMessage.GroupBroadcast _ ->
+      case PeerMessage.Agreement _, OrderingMessage.GroupBroadcast _ ->
           message.engine().isTopLayer()
               && epochs.getLatestTerm() > 0
               && epochs.getEpoch(message.engine().epoch()).getTerm().number()

@@ -7,7 +7,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.core.service.Envelope;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -33,8 +34,8 @@ final class EarlyMessages {
   void add(Envelope envelope) {
     SenderQueue queue = queues.computeIfAbsent(envelope.sender(), _ -> new SenderQueue());
     if (queue.entries.size() >= MAX_PER_SENDER
-        || envelope.message() instanceof PeerMessage.BlockResponse
-        || envelope.message() instanceof PeerMessage.InvalidBatchDelivery) {
+        || envelope.message() instanceof OrderingMessage.BlockResponse
+        || envelope.message() instanceof DisseminationMessage.InvalidBatchDelivery) {
       return;
     }
     int byteCount =

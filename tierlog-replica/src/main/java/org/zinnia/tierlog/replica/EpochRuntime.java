@@ -3,6 +3,7 @@ package org.zinnia.tierlog.replica;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveredState;
@@ -194,7 +195,7 @@ final class EpochRuntime {
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
 
     switch (message) {
-      case PeerMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
+      case DisseminationMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
       case PeerMessage.Scoped _ when message.engine().isTopLayer() ->
           topLayer.onMessage(sender, message);
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.ordering.TierServices;
@@ -27,7 +28,7 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 final class GovernanceAdmission {
   /** {@code unreadyMembers} are the remaining voters that have not confirmed yet. */
   private record Check(
-      PeerMessage.GovernanceReport report,
+      OrderingMessage.GovernanceReport report,
       int protocolVersion,
       Set<Integer> unreadyMembers,
       int maxUnreadyCount,
@@ -63,7 +64,7 @@ final class GovernanceAdmission {
     List<Integer> remainingVoters = current.listVoters().stream().filter(next::isVoter).toList();
     check =
         new Check(
-            new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), record),
+            new OrderingMessage.GovernanceReport(epoch.getValidators().getEngine(), record),
             next.version(),
             new TreeSet<>(remainingVoters),
             remainingVoters.size() - Quorums.getQuorum(next.listVoters().size()),

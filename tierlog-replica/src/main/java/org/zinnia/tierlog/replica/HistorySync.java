@@ -5,7 +5,9 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
@@ -177,7 +179,7 @@ final class HistorySync {
 
   /** To its lane, a withheld request is a lost one. */
   boolean isWithheld(PeerMessage message, EpochRuntime runtime) {
-    return message instanceof PeerMessage.BatchRequest
+    return message instanceof DisseminationMessage.BatchRequest
         && snapshotFetcher.needsWholeLink()
         && runtime.getTopLayer().isCatchingUp();
   }
@@ -273,14 +275,14 @@ final class HistorySync {
   /** Answers a message of the current epoch if it asks for history, and returns whether it does. */
   boolean serveRequest(int sender, PeerMessage.Scoped message, EpochRuntime runtime) {
     switch (message) {
-      case PeerMessage.BatchRequest request ->
+      case DisseminationMessage.BatchRequest request ->
           history.serveBatches(sender, request, runtime.getDissemination().selectAnswer(request));
-      case PeerMessage.BlockRequest request when !runtime.isValidator() ->
+      case OrderingMessage.BlockRequest request when !runtime.isValidator() ->
           history.servePrefixBlocks(sender, request);
-      case PeerMessage.BlockRequest request
+      case OrderingMessage.BlockRequest request
           when request.blockHeight() < store.getCommittedHeight() ->
           history.serveCommittedBlocks(sender, request);
-      case PeerMessage.BlockRequest request ->
+      case OrderingMessage.BlockRequest request ->
           history.serveHeldBlocks(
               sender,
               request.engine(),
@@ -299,11 +301,11 @@ final class HistorySync {
   /** Serves history, and shows the boundary to a peer that is evidently stuck before it. */
   void onPastMessage(int sender, PeerMessage.Scoped message) {
     switch (message) {
-      case PeerMessage.BatchRequest request
+      case DisseminationMessage.BatchRequest request
           when MessageReader.isValidIn(
               epochs.getEpoch(request.engine().epoch()), request, List.of()) ->
           history.serveBatches(sender, request, List.of());
-      case PeerMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
+      case OrderingMessage.BlockRequest request -> history.serveCommittedBlocks(sender, request);
       case PeerMessage.Agreement(EngineMessage.TimeoutVote _),
           PeerMessage.Agreement(EngineMessage.RoundStart _),
           PeerMessage.Agreement(EngineMessage.NewView _),

@@ -10,9 +10,13 @@ import java.util.SequencedSet;
 import java.util.Set;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.core.budget.TokenBucket;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.service.Envelope;
 import org.zinnia.tierlog.protocol.Limits;
@@ -48,7 +52,7 @@ public final class InboundFilter {
   private final Set<Source> expectedSources = new HashSet<>();
 
   private record Source(int sender, int lane, boolean isPulled) {
-    Source(int sender, PeerMessage.BatchDelivery batch) {
+    Source(int sender, DisseminationMessage.BatchDelivery batch) {
       this(sender, batch.engine().lane(), batch.pulled());
     }
   }
@@ -74,7 +78,7 @@ public final class InboundFilter {
    */
   synchronized void onDelivery(
       int sender,
-      PeerMessage.BatchDelivery batch,
+      DisseminationMessage.BatchDelivery batch,
       InboundMessage message,
       boolean isExpected,
       long nowMs) {
@@ -100,11 +104,11 @@ public final class InboundFilter {
    */
   static boolean isAllowedFromFollower(Envelope envelope, long epoch) {
     return switch (envelope.message()) {
-      case PeerMessage.BlockRequest _,
-          PeerMessage.BatchRequest _,
-          PeerMessage.PromotionRequest _,
-          PeerMessage.MemberRecordReport _,
-          PeerMessage.ReplyRequest _,
+      case OrderingMessage.BlockRequest _,
+          DisseminationMessage.BatchRequest _,
+          OrderingMessage.PromotionRequest _,
+          OrderingMessage.MemberRecordReport _,
+          ReplyMessage.ReplyRequest _,
           PeerMessage.ClockQuery _,
           PeerMessage.TermQuery _,
           PeerMessage.StartQuery _,
@@ -126,7 +130,7 @@ public final class InboundFilter {
 
   /** Reports a message that the replica is about to send. */
   void onSending(Collection<Integer> peers, PeerMessage message) {
-    if (message instanceof PeerMessage.BatchRequest request) {
+    if (message instanceof DisseminationMessage.BatchRequest request) {
       synchronized (this) {
         peers.forEach(peer -> expectedSources.add(new Source(peer, request.engine().lane(), true)));
       }
@@ -141,11 +145,11 @@ public final class InboundFilter {
    */
   public synchronized boolean needsBundles(int sender, PeerMessage.Scoped message, Epoch epoch) {
     return switch (message) {
-      case PeerMessage.BatchDelivery batch ->
+      case DisseminationMessage.BatchDelivery batch ->
           !heldBatches.contains(batch.proposal().getRef())
               && (!wastefulSenders.get(sender)
                   || expectedSources.contains(new Source(sender, batch)));
-      case PeerMessage.BundleForward forward ->
+      case MempoolMessage.BundleForward forward ->
           forward.engine().epoch() > epoch.getNumber()
               || epoch.getCommittees().get(forward.engine().lane()).contains(self);
       default -> true;

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.service.Envelope;
@@ -58,9 +60,12 @@ final class PlanSources {
         addSource(envelope.sender(), query.term() < pending.term());
         yield false;
       }
-      case PeerMessage.BlockResponse _, PeerMessage.PulledChunk _, PeerMessage.BatchResponseEnd _ ->
+      case OrderingMessage.BlockResponse _,
+          DisseminationMessage.PulledChunk _,
+          DisseminationMessage.BatchResponseEnd _ ->
           sources.contains(envelope.sender());
-      case PeerMessage.BatchDelivery batch -> batch.pulled() && sources.contains(envelope.sender());
+      case DisseminationMessage.BatchDelivery batch ->
+          batch.pulled() && sources.contains(envelope.sender());
       default -> false;
     };
   }

@@ -4,7 +4,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -51,7 +51,7 @@ final class PromotionRequester {
           Promotion.sign(epoch, keys.member(), committed.timestampMs(), getNonce(epoch), signer);
       ValidatorSet voters = epoch.getValidators();
       outbox.multicast(
-          voters.getMembers(), new PeerMessage.PromotionRequest(voters.getEngine(), promotion));
+          voters.getMembers(), new OrderingMessage.PromotionRequest(voters.getEngine(), promotion));
     }
   }
 

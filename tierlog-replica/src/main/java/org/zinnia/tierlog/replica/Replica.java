@@ -13,9 +13,13 @@ import org.zinnia.tierlog.consensus.ProposalTracer;
 import org.zinnia.tierlog.consensus.RecoveryStage;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.RunTime;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -290,7 +294,7 @@ public final class Replica {
     terms.getExchange().announceTerm(sender, message.getMessage());
     sync.onPeerAlive(sender);
     Proposal batch =
-        message.getMessage() instanceof PeerMessage.BatchDelivery delivery
+        message.getMessage() instanceof DisseminationMessage.BatchDelivery delivery
             ? delivery.proposal()
             : null;
     // A lane ignores the body of a duplicate, but its arrival shows that the sender is alive.
@@ -301,13 +305,13 @@ public final class Replica {
   }
 
   private void updateInboundFilter(int sender, InboundMessage message) {
-    if (message.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
+    if (message.getMessage() instanceof DisseminationMessage.BatchDelivery delivery) {
       inboundFilter.setBatchHeld(delivery.proposal().getRef(), hasBatch(delivery.proposal()));
       boolean isExpected =
           isCurrentLane(delivery.engine())
               && runtime.getDissemination().isExpected(sender, delivery);
       inboundFilter.onDelivery(sender, delivery, message, isExpected, clock.getNowMs());
-    } else if (message.getMessage() instanceof PeerMessage.InvalidBatchDelivery) {
+    } else if (message.getMessage() instanceof DisseminationMessage.InvalidBatchDelivery) {
       inboundFilter.onInvalidDelivery(sender, clock.getNowMs());
     }
   }
@@ -370,7 +374,7 @@ public final class Replica {
       ValidatorSet voters = getEpoch().getValidators();
       outbox.multicast(
           runtime.isVoter() ? List.of(outbox.getSelf()) : voters.getMembers(),
-          new PeerMessage.MemberRecordReport(voters.getEngine(), record));
+          new OrderingMessage.MemberRecordReport(voters.getEngine(), record));
     }
     return fault;
   }
@@ -923,8 +927,8 @@ public final class Replica {
       // Voters pull from a standby only under a plan, which may resume from its last block.
       boolean isPlanPull =
           !identity.isVoter()
-              && (envelope.message() instanceof PeerMessage.BlockRequest
-                  || envelope.message() instanceof PeerMessage.BatchRequest);
+              && (envelope.message() instanceof OrderingMessage.BlockRequest
+                  || envelope.message() instanceof DisseminationMessage.BatchRequest);
       if ((isRestoringTip || isPlanPull)
           && envelope.message() instanceof PeerMessage.Scoped message) {
         sync.getServer().serveIntactPrefix(envelope.sender(), message);
@@ -933,10 +937,10 @@ public final class Replica {
     }
     int sender = envelope.sender();
     switch (envelope.message()) {
-      case PeerMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
+      case ReplyMessage.ReplyRequest request -> replySigner.onRequest(sender, request);
       case PeerMessage.DiskCheck check -> onDiskCheck(sender, check);
       case PeerMessage.Sync(SyncMessage message) -> onSyncMessage(sender, message);
-      case PeerMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
+      case ReplyMessage.ReplyDelivery reply -> replyCollector.onReply(sender, reply);
       case PeerMessage.ClockQuery query -> clockMonitor.onQuery(sender, query);
       case PeerMessage.ClockReply reply -> clockMonitor.onReply(sender, reply);
       case PeerMessage.ReadinessReply reply -> governance.onReply(sender, reply);
@@ -990,7 +994,7 @@ public final class Replica {
 
   private void onCurrentMessage(
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message instanceof PeerMessage.CreditGrant grant) {
+    if (message instanceof MempoolMessage.CreditGrant grant) {
       entry.onGrant(sender, grant);
     } else if (!sync.serveRequest(sender, message, runtime) && runtime.isVoter()) {
       runtime.onMessage(sender, message, bundles);

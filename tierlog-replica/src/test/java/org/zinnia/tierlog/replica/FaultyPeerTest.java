@@ -21,13 +21,14 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
 import org.zinnia.tierlog.dissemination.MemoryStore;
 import org.zinnia.tierlog.dissemination.RecordingShell;
 import org.zinnia.tierlog.dissemination.relay.RelayPlan;
@@ -173,7 +174,7 @@ class FaultyPeerTest {
 
     for (int member : others) {
       EngineId foreignLane = new EngineId(0, 1 - epoch.getLane(member));
-      Bytes frame = new PeerMessage.RelayReport(foreignLane, 0, false).toBytes();
+      Bytes frame = new DisseminationMessage.RelayReport(foreignLane, 0, false).toBytes();
       deliverIf(leader, member, frame, _ -> true);
     }
     cluster.runFor(500, _ -> {});

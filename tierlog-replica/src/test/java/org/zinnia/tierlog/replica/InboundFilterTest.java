@@ -8,7 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -41,7 +43,7 @@ class InboundFilterTest {
         packet -> {
           InboundMessage message = reader.readMessage(packet.frame());
           if (packet.recipient() == RECEIVER
-              && message.getMessage() instanceof PeerMessage.BatchDelivery
+              && message.getMessage() instanceof DisseminationMessage.BatchDelivery
               && !message.getBundles().isEmpty()) {
             verifiedFrames.add(packet.frame());
           }
@@ -56,7 +58,8 @@ class InboundFilterTest {
   void aCopyThatTheReplicaDroppedDoesNotSuppressTheNext() {
     BatchBody body = BatchBody.concatenate(List.of(keys.createBundle(new StreamId(1, 0), 0, 1, 8)));
     Proposal orphan = keys.createBatch(0, new ProposalRef(7, Hash.ZERO), body.getBatch());
-    Bytes frame = new PeerMessage.BatchDelivery(orphan, null, true, body.getEncoding()).toBytes();
+    Bytes frame =
+        new DisseminationMessage.BatchDelivery(orphan, null, true, body.getEncoding()).toBytes();
 
     replica.onMessage(SENDER, reader.readMessage(frame));
 
@@ -71,7 +74,8 @@ class InboundFilterTest {
         BatchBody.concatenate(
             Collections.nCopies(1500, keys.createBundle(new StreamId(1, 0), 0, 1, 8)));
     Proposal batch = keys.createBatch(lane, keys.getLaneGenesis(lane), body.getBatch());
-    PeerMessage delivery = new PeerMessage.BatchDelivery(batch, null, isPulled, body.getEncoding());
+    PeerMessage delivery =
+        new DisseminationMessage.BatchDelivery(batch, null, isPulled, body.getEncoding());
 
     int verifiedCount = 0;
     for (int index = 0; index < 20; index++) {
@@ -83,11 +87,12 @@ class InboundFilterTest {
         .getInboundFilter()
         .onSending(
             List.of(SENDER),
-            new PeerMessage.BatchRequest(
+            new DisseminationMessage.BatchRequest(
                 batch.getEngine(), 0, batch.getParent(), batch.getRef(), 1, null));
 
     assertThat(verifiedCount).isEqualTo(2);
-    PeerMessage answer = new PeerMessage.BatchDelivery(batch, null, true, body.getEncoding());
+    PeerMessage answer =
+        new DisseminationMessage.BatchDelivery(batch, null, true, body.getEncoding());
     assertThat(reader.verifyMessage(answer).isVerified()).isTrue();
   }
 
@@ -96,8 +101,8 @@ class InboundFilterTest {
     Bundle bundle = keys.createBundle(new StreamId(1, 0), 0, 1, 8).getBundle();
     for (ValidatorSet committee : keys.getEpoch().getCommittees()) {
       PeerMessage forward =
-          new PeerMessage.BundleForward(
-              committee.getEngine(), PeerMessage.BundleForward.Route.ENTRY, bundle);
+          new MempoolMessage.BundleForward(
+              committee.getEngine(), MempoolMessage.BundleForward.Route.ENTRY, bundle);
 
       assertThat(reader.verifyMessage(forward).isVerified())
           .isEqualTo(committee.contains(RECEIVER));

@@ -6,6 +6,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -43,7 +44,7 @@ class OversizedBlocksTest {
           deliver(new PeerMessage.Agreement(new EngineMessage.Propose(block, null))) ? 1 : 0;
       tip = block.getRef();
     }
-    deliver(new PeerMessage.BlockRequest(validators.getEngine(), 0, tip));
+    deliver(new OrderingMessage.BlockRequest(validators.getEngine(), 0, tip));
 
     cluster.runFor(4000, _ -> {});
 

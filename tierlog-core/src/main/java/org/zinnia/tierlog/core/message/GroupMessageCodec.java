@@ -9,8 +9,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
@@ -79,7 +79,7 @@ final class GroupMessageCodec {
   private static final class StatusSequence {
     private List<LaneStatus> previous = List.of();
 
-    void writeStatus(PeerMessage.Status status, Encoder out) {
+    void writeStatus(OrderingMessage.Status status, Encoder out) {
       List<LaneStatus> lanes = status.lanes();
       out.write(status.engine()).writeLong(status.executedHeight()).writeInt(status.digestTag());
       out.writeList(
@@ -89,13 +89,13 @@ final class GroupMessageCodec {
       previous = lanes;
     }
 
-    PeerMessage.Status readStatus(Decoder in) {
+    OrderingMessage.Status readStatus(Decoder in) {
       EngineId engine = EngineId.decode(in);
       long executedHeight = in.readLong();
       int digestTag = in.readInt();
       Iterator<Integer> laneIndexes = IntStream.range(0, Limits.MAX_COMMITTEES).iterator();
       previous = in.readList(Limits.MAX_COMMITTEES, _ -> readLane(in, laneIndexes.next()));
-      return new PeerMessage.Status(engine, executedHeight, digestTag, previous);
+      return new OrderingMessage.Status(engine, executedHeight, digestTag, previous);
     }
 
     private LaneStatus readLane(Decoder in, int lane) {

@@ -91,20 +91,21 @@ public final class MessageReader {
     } catch (InvalidBundleException e) {
       // After a recovery plan, a correct sender's epoch with this number may be of another term.
       if (!isKnown
-          || (message instanceof PeerMessage.BundleForward forward
+          || (message instanceof MempoolMessage.BundleForward forward
               && forward.bundle().getTerm() != BundleHeader.getRequiredTerm(epoch))) {
         return InboundMessage.createUnverified(message);
       }
-      if (message instanceof PeerMessage.BatchDelivery delivery && delivery.chunkedBytes() == 0) {
+      if (message instanceof DisseminationMessage.BatchDelivery delivery
+          && delivery.chunkedBytes() == 0) {
         return new InboundMessage(summarizeInvalidBatch(delivery), List.of());
       }
       throw new DecodeException("invalid bundle: " + e.getMessage(), e);
     }
   }
 
-  private static PeerMessage summarizeInvalidBatch(PeerMessage.BatchDelivery delivery) {
+  private static PeerMessage summarizeInvalidBatch(DisseminationMessage.BatchDelivery delivery) {
     List<Bundle> bundles = BatchBody.parseBundles(delivery.body());
-    return new PeerMessage.InvalidBatchDelivery(
+    return new DisseminationMessage.InvalidBatchDelivery(
         delivery.proposal(), summarizeBody(delivery.proposal(), delivery.body(), bundles));
   }
 
@@ -143,20 +144,20 @@ public final class MessageReader {
   private static boolean hasValidTier(PeerMessage.Scoped message) {
     EngineId engine = message.engine();
     return switch (message) {
-      case PeerMessage.BlockRequest _,
-          PeerMessage.EvidenceReport _,
-          PeerMessage.GovernanceReport _,
-          PeerMessage.PromotionRequest _,
-          PeerMessage.MemberRecordReport _,
-          PeerMessage.Status _,
-          PeerMessage.LaneTips _,
-          PeerMessage.GroupBroadcast _,
-          PeerMessage.GroupReport _,
-          PeerMessage.NextSeed _,
-          PeerMessage.DirectRouteRequest _ ->
+      case OrderingMessage.BlockRequest _,
+          OrderingMessage.EvidenceReport _,
+          OrderingMessage.GovernanceReport _,
+          OrderingMessage.PromotionRequest _,
+          OrderingMessage.MemberRecordReport _,
+          OrderingMessage.Status _,
+          DisseminationMessage.LaneTips _,
+          OrderingMessage.GroupBroadcast _,
+          OrderingMessage.GroupReport _,
+          OrderingMessage.NextSeed _,
+          OrderingMessage.DirectRouteRequest _ ->
           engine.isTopLayer();
       case PeerMessage.Agreement _ -> true;
-      case PeerMessage.BlockResponse response ->
+      case OrderingMessage.BlockResponse response ->
           engine.isTopLayer()
               && response.blocks().stream().allMatch(block -> block.getEngine().equals(engine));
 
@@ -166,11 +167,11 @@ public final class MessageReader {
 
   private static boolean hasValidLanes(Epoch epoch, PeerMessage.Scoped message) {
     return switch (message) {
-      case PeerMessage.Status status -> status.lanes().size() == epoch.getLaneCount();
-      case PeerMessage.LaneTips tips ->
+      case OrderingMessage.Status status -> status.lanes().size() == epoch.getLaneCount();
+      case DisseminationMessage.LaneTips tips ->
           tips.commits().stream()
               .allMatch(commit -> commit.statement().engine().lane() < epoch.getLaneCount());
-      case PeerMessage.GroupReport report ->
+      case OrderingMessage.GroupReport report ->
           report.statuses().values().stream().allMatch(status -> hasValidLanes(epoch, status));
       default -> message.engine().lane() < epoch.getLaneCount();
     };
@@ -178,9 +179,9 @@ public final class MessageReader {
 
   private static List<VerifiedBundle> verifyBundles(PeerMessage message, Epoch epoch) {
     return switch (message) {
-      case PeerMessage.BundleForward forward ->
+      case MempoolMessage.BundleForward forward ->
           List.of(VerifiedBundle.verify(forward.bundle(), epoch));
-      case PeerMessage.BatchDelivery delivery -> {
+      case DisseminationMessage.BatchDelivery delivery -> {
         List<Bundle> bundles = BatchBody.parseBundles(delivery.body());
         // Release 0.1.0 had no limit, and its last batches may still have to be fetched.
         boolean mayPredateLimit = delivery.pulled() && epoch.getConfiguration().version() == 1;

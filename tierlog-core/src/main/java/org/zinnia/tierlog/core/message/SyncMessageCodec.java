@@ -122,7 +122,7 @@ final class SyncMessageCodec {
   private static Blocks decodeBlocks(Decoder in) {
     return new Blocks(
         in.readLong(),
-        in.readList(PeerMessage.BlockResponse.MAX_BLOCKS, Proposal::decodeBlock),
+        in.readList(OrderingMessage.BlockResponse.MAX_BLOCKS, Proposal::decodeBlock),
         in.readOptional(QuorumCertificate::decode));
   }
 

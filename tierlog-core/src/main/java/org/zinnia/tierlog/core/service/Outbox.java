@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -75,10 +76,12 @@ public final class Outbox {
   public void forwardBundle(
       Collection<Integer> members,
       EngineId lane,
-      PeerMessage.BundleForward.Route route,
+      MempoolMessage.BundleForward.Route route,
       VerifiedBundle bundle) {
     deliver(
-        members, new PeerMessage.BundleForward(lane, route, bundle.getBundle()), List.of(bundle));
+        members,
+        new MempoolMessage.BundleForward(lane, route, bundle.getBundle()),
+        List.of(bundle));
   }
 
   public @Nullable Envelope takeLoopback() {

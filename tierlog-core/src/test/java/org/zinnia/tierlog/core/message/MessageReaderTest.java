@@ -10,18 +10,18 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchResponseEnd;
+import org.zinnia.tierlog.core.message.DisseminationMessage.InvalidBatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.LaneCommit;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockRequest;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockResponse;
+import org.zinnia.tierlog.core.message.OrderingMessage.EvidenceReport;
 import org.zinnia.tierlog.core.message.PeerMessage.Agreement;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchResponseEnd;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
-import org.zinnia.tierlog.core.message.PeerMessage.EvidenceReport;
-import org.zinnia.tierlog.core.message.PeerMessage.InvalidBatchDelivery;
-import org.zinnia.tierlog.core.message.PeerMessage.LaneCommit;
-import org.zinnia.tierlog.core.message.PeerMessage.ReplyDelivery;
-import org.zinnia.tierlog.core.message.PeerMessage.ReplyRequest;
+import org.zinnia.tierlog.core.message.ReplyMessage.ReplyDelivery;
+import org.zinnia.tierlog.core.message.ReplyMessage.ReplyRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.Leaves;
 import org.zinnia.tierlog.core.message.SyncMessage.LeavesRequest;
 import org.zinnia.tierlog.core.message.SyncMessage.OfferedRun;
@@ -93,15 +93,15 @@ class MessageReaderTest {
   private final List<PeerMessage> messages =
       List.of(
           new Agreement(new Propose(block, null)),
-          new PeerMessage.DirectRouteRequest(TOP_LAYER),
-          new PeerMessage.NextSeed(TOP_LAYER, Hash.ZERO),
-          new PeerMessage.GroupBroadcast(
+          new OrderingMessage.DirectRouteRequest(TOP_LAYER),
+          new OrderingMessage.NextSeed(TOP_LAYER, Hash.ZERO),
+          new OrderingMessage.GroupBroadcast(
               0,
               1,
               List.of(2, 3),
               new Propose(block, null),
               Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
-          new PeerMessage.GroupReport(
+          new OrderingMessage.GroupReport(
               TOP_LAYER,
               Map.of(
                   2,
@@ -111,13 +111,13 @@ class MessageReaderTest {
           new BatchDelivery(batch, null, true, body.getEncoding()),
           new LaneCommit(commit),
           new EvidenceReport(evidence),
-          new PeerMessage.RelayPause(LANE, true),
+          new DisseminationMessage.RelayPause(LANE, true),
           new BatchRequest(LANE, 4, batch.getParent(), ref, 1, new PrefixDigest(5, ref.hash())),
-          new PeerMessage.RelaySubscription(LANE, true),
-          new PeerMessage.PulledChunk(LANE, 3, Bytes.encodeUtf8("chunk")),
-          new PeerMessage.PushedChunk(
+          new DisseminationMessage.RelaySubscription(LANE, true),
+          new DisseminationMessage.PulledChunk(LANE, 3, Bytes.encodeUtf8("chunk")),
+          new DisseminationMessage.PushedChunk(
               LANE, batch.getView(), 2, 3, Bytes.encodeUtf8("chunk"), Bytes.wrap(new byte[64])),
-          new PeerMessage.RelayTopology(
+          new DisseminationMessage.RelayTopology(
               LANE,
               null,
               4,
@@ -127,17 +127,17 @@ class MessageReaderTest {
                   BitSet.valueOf(new long[] {1}),
                   new BitSet()),
               Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
-          new PeerMessage.LaneTips(TOP_LAYER, List.of()),
-          new PeerMessage.RelayReport(LANE, 70, true),
-          new PeerMessage.RelayProbe(LANE, 1234),
-          new PeerMessage.RelayEcho(LANE, 1234),
+          new DisseminationMessage.LaneTips(TOP_LAYER, List.of()),
+          new DisseminationMessage.RelayReport(LANE, 70, true),
+          new DisseminationMessage.RelayProbe(LANE, 1234),
+          new DisseminationMessage.RelayEcho(LANE, 1234),
           new BatchResponseEnd(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
-          new PeerMessage.Status(
+          new OrderingMessage.Status(
               TOP_LAYER, 4, 0, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
           new BundleForward(LANE, BundleForward.Route.ESCALATED, bundle.getBundle()),
-          new PeerMessage.CreditGrant(LANE, STREAM.member(), 7, true),
+          new MempoolMessage.CreditGrant(LANE, STREAM.member(), 7, true),
           new PeerMessage.Sync(new SyncMessage.SnapshotRequest(1, 9)),
           new PeerMessage.Sync(
               new SyncMessage.SnapshotOffer(
@@ -228,9 +228,9 @@ class MessageReaderTest {
             new BatchDelivery(block, null, false, Bytes.EMPTY),
             new BlockRequest(LANE, 0, ref),
             new BlockResponse(TOP_LAYER, List.of(batch), null),
-            new PeerMessage.Status(TOP_LAYER, 0, 0, List.of()),
-            new PeerMessage.RelayPause(TOP_LAYER, true),
-            new PeerMessage.RelayPause(new EngineId(0, 2), true))
+            new OrderingMessage.Status(TOP_LAYER, 0, 0, List.of()),
+            new DisseminationMessage.RelayPause(TOP_LAYER, true),
+            new DisseminationMessage.RelayPause(new EngineId(0, 2), true))
         .forEach(message -> assertMalformed(message, "is not valid for"));
   }
 

@@ -52,6 +52,7 @@ class ReleasedBatchTest {
     Proposal batch = cluster.createBatch(0, cluster.getLaneGenesis(0), body.getBatch());
     return new MessageReader(new EpochChain(epoch))
         .readMessage(
-            new PeerMessage.BatchDelivery(batch, null, isPulled, body.getEncoding()).toBytes());
+            new DisseminationMessage.BatchDelivery(batch, null, isPulled, body.getEncoding())
+                .toBytes());
   }
 }

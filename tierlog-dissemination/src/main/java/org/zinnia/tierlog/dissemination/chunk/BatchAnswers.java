@@ -3,6 +3,7 @@ package org.zinnia.tierlog.dissemination.chunk;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PrefixDigest;
 import org.zinnia.tierlog.core.port.BatchRecord;
@@ -26,12 +27,13 @@ public final class BatchAnswers {
     List<PeerMessage> messages = new ArrayList<>();
     for (int offset = firstOffset; offset < bundleBytes; offset += Limits.CHUNK_BYTES) {
       messages.add(
-          new PeerMessage.PulledChunk(
+          new DisseminationMessage.PulledChunk(
               batch.proposal().getEngine(), offset, ChunkBuffer.sliceChunk(bundle, offset)));
     }
     Bytes remainder = body.slice(bundleBytes, body.getLength() - bundleBytes);
     messages.add(
-        new PeerMessage.BatchDelivery(batch.proposal(), null, true, bundleBytes, remainder));
+        new DisseminationMessage.BatchDelivery(
+            batch.proposal(), null, true, bundleBytes, remainder));
     return messages;
   }
 

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PrefixDigest;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.protocol.Limits;
@@ -56,7 +56,7 @@ public final class ChunkAssembler {
    * Keeps a chunk of a proven view if it is the next one and that view's leader has signed it.
    * Returns whether it did.
    */
-  public boolean addPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
+  public boolean addPushedChunk(int sender, DisseminationMessage.PushedChunk chunk) {
     ChunkBuffer buffer = chunk.getRank().equals(pushedRank) ? pushed : new ChunkBuffer(Bytes.EMPTY);
     if (pushedRank.isAbove(chunk.getRank()) || !buffer.isContinuedBy(chunk)) {
       return false;
@@ -81,7 +81,8 @@ public final class ChunkAssembler {
    *
    * @param isLate whether the request has timed out. Such an answer never evicts the current one
    */
-  public boolean addPulledChunk(int sender, PeerMessage.PulledChunk chunk, boolean isLate) {
+  public boolean addPulledChunk(
+      int sender, DisseminationMessage.PulledChunk chunk, boolean isLate) {
     ChunkBuffer buffer = pulled.get(sender);
     if (buffer == null || !buffer.isContinuedBy(chunk)) {
       buffer = new ChunkBuffer(chunk.offset() == 0 ? Bytes.EMPTY : heldPrefix);
@@ -122,7 +123,7 @@ public final class ChunkAssembler {
    * @param remainder the verified bundles in {@code delivery}
    */
   public @Nullable BatchBody assembleBody(
-      int sender, PeerMessage.BatchDelivery delivery, List<VerifiedBundle> remainder) {
+      int sender, DisseminationMessage.BatchDelivery delivery, List<VerifiedBundle> remainder) {
     ChunkBuffer buffer = delivery.pulled() ? pulled.remove(sender) : pushed;
     Bytes encoding =
         buffer != null && buffer.getByteCount() == delivery.chunkedBytes()

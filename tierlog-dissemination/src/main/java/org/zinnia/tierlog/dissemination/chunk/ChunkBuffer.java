@@ -2,7 +2,7 @@ package org.zinnia.tierlog.dissemination.chunk;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -27,14 +27,14 @@ final class ChunkBuffer {
   }
 
   /** Nothing follows a short chunk, which bounds the number of chunks. */
-  boolean isContinuedBy(PeerMessage.Chunk chunk) {
+  boolean isContinuedBy(DisseminationMessage.Chunk chunk) {
     return chunk.offset() == byteCount
         && byteCount % Limits.CHUNK_BYTES == 0
         && !chunk.bytes().isEmpty()
         && byteCount + chunk.bytes().getLength() <= Limits.MAX_BUNDLE_BYTES;
   }
 
-  void appendChunk(PeerMessage.Chunk chunk) {
+  void appendChunk(DisseminationMessage.Chunk chunk) {
     Checks.checkState(
         isContinuedBy(chunk), "chunk has offset %s, expected %s", chunk.offset(), byteCount);
     parts.add(chunk.bytes());

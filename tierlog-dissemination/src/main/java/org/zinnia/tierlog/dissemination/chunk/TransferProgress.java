@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.dissemination.chunk;
 
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 
 /**
  * Whether a lane leader's chunks arrive at the minimum speed. A leader earns time only with bytes
@@ -48,7 +48,7 @@ public final class TransferProgress {
    *
    * @param committedHeight of the lane's ordered tip
    */
-  public void onChunk(PeerMessage.Chunk chunk, long committedHeight) {
+  public void onChunk(DisseminationMessage.Chunk chunk, long committedHeight) {
     long nowMs = clock.getNowMs();
     chunkByteCount += chunk.bytes().getLength();
     if (chunk.offset() == 0) {

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.dissemination.lane;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -22,8 +22,9 @@ record Arrival(
     List<VerifiedBundle> bundles,
     boolean isRelayed,
     int chunkedBytes) {
-  PeerMessage.BatchDelivery createPush(@Nullable ViewCertificate viewCertificate) {
+  DisseminationMessage.BatchDelivery createPush(@Nullable ViewCertificate viewCertificate) {
     Bytes remainder = body.slice(chunkedBytes, body.getLength() - chunkedBytes);
-    return new PeerMessage.BatchDelivery(proposal, viewCertificate, false, chunkedBytes, remainder);
+    return new DisseminationMessage.BatchDelivery(
+        proposal, viewCertificate, false, chunkedBytes, remainder);
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.dissemination.chunk.ChunkScheduler;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.Relay;
@@ -125,7 +125,7 @@ public final class BatchPublisher {
     // No header will carry the last commit before the lane idles.
     if (!isCatchingUp.getAsBoolean()
         && !chain.hasContentAbove(certificate.getCommitted().height())) {
-      relay.pushCommit(new PeerMessage.LaneCommit(certificate));
+      relay.pushCommit(new DisseminationMessage.LaneCommit(certificate));
     }
   }
 
@@ -134,7 +134,7 @@ public final class BatchPublisher {
     sender.onEngineMessage(member, message);
   }
 
-  public void onRelayReport(int member, PeerMessage.RelayReport report) {
+  public void onRelayReport(int member, DisseminationMessage.RelayReport report) {
     sender.onReport(member, report);
   }
 

@@ -1,6 +1,6 @@
 package org.zinnia.tierlog.dissemination.lane;
 
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.StoredBatch;

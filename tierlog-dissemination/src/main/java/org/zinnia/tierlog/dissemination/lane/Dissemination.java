@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
@@ -91,14 +92,14 @@ public final class Dissemination {
 
   /** Handles a message of one lane. */
   public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message instanceof PeerMessage.RelaySubscription subscription) {
+    if (message instanceof DisseminationMessage.RelaySubscription subscription) {
       onSubscription(sender, subscription);
     } else {
       getRuntime(message).onMessage(sender, message, bundles);
     }
   }
 
-  public void onLaneTips(int sender, PeerMessage.LaneTips tips) {
+  public void onLaneTips(int sender, DisseminationMessage.LaneTips tips) {
     if (gossip.isNeighbor(sender)) {
       for (QuorumCertificate commit : tips.commits()) {
         runtimes.get(commit.statement().engine().lane()).onOffer(sender, commit);
@@ -111,12 +112,12 @@ public final class Dissemination {
   }
 
   /** Returns the unordered batches that answer {@code request}. */
-  public List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+  public List<StoredBatch> selectAnswer(DisseminationMessage.BatchRequest request) {
     return getRuntime(request).selectAnswer(request);
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
-  public boolean isExpected(int sender, PeerMessage.BatchDelivery delivery) {
+  public boolean isExpected(int sender, DisseminationMessage.BatchDelivery delivery) {
     return getRuntime(delivery).isExpected(sender, delivery);
   }
 
@@ -131,7 +132,7 @@ public final class Dissemination {
   }
 
   /** A neighbour that is refused goes on fetching. */
-  private void onSubscription(int sender, PeerMessage.RelaySubscription subscription) {
+  private void onSubscription(int sender, DisseminationMessage.RelaySubscription subscription) {
     Relay relay = getRuntime(subscription).getRelay();
     Lane lane = lanes.get(subscription.engine().lane());
     if (lane.getLeader() == self && lane.getCommittee().contains(sender)) {

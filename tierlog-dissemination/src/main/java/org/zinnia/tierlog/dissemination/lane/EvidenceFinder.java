@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineConfig;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
@@ -41,8 +41,8 @@ final class EvidenceFinder {
    */
   private final NavigableMap<Long, QuorumCertificate> ordered = new TreeMap<>();
 
-  private final SequencedMap<ProposalRef, PeerMessage.InvalidBatchDelivery> invalidBatches =
-      new LinkedHashMap<>();
+  private final SequencedMap<ProposalRef, DisseminationMessage.InvalidBatchDelivery>
+      invalidBatches = new LinkedHashMap<>();
   private @Nullable LaneEvidence evidence;
 
   /**
@@ -76,7 +76,7 @@ final class EvidenceFinder {
     return known != null && !known.commits(committed);
   }
 
-  void onInvalidBatch(PeerMessage.InvalidBatchDelivery delivery) {
+  void onInvalidBatch(DisseminationMessage.InvalidBatchDelivery delivery) {
     if (new Encoder().writeList(delivery.bundles()).getLength() < LaneEvidence.MAX_BYTES) {
       invalidBatches.put(delivery.proposal().getRef(), delivery);
     }
@@ -104,7 +104,7 @@ final class EvidenceFinder {
             ? certificates.findHighest(invalidBatches::containsKey)
             : null;
     if (commit != null && verifier.test(commit)) {
-      PeerMessage.InvalidBatchDelivery batch =
+      DisseminationMessage.InvalidBatchDelivery batch =
           Objects.requireNonNull(invalidBatches.remove(commit.getCommitted()));
       accept(new LaneEvidence.InvalidBatch(commit, batch.proposal(), batch.bundles()));
     }

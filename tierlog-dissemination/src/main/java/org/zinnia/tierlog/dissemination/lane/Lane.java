@@ -6,8 +6,8 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.LaneStatus;
-import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.EpochStart;
 import org.zinnia.tierlog.dissemination.chunk.TransferProgress;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -243,7 +243,7 @@ public final class Lane {
   }
 
   /** Reports a verified chunk of the current view. */
-  void onChunk(PeerMessage.PushedChunk chunk) {
+  void onChunk(DisseminationMessage.PushedChunk chunk) {
     chain.getQuotas().onChunk(chunk);
     transferProgress.onChunk(chunk, chain.getRoot().height());
   }
@@ -351,7 +351,7 @@ public final class Lane {
     markCertificatesChanged();
   }
 
-  void onInvalidBatch(int sender, PeerMessage.InvalidBatchDelivery delivery) {
+  void onInvalidBatch(int sender, DisseminationMessage.InvalidBatchDelivery delivery) {
     evidenceFinder.onInvalidBatch(delivery);
     offerCertificate(sender, true, delivery.proposal().getJustify());
     markCertificatesChanged();

@@ -10,9 +10,9 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
@@ -194,7 +194,7 @@ final class LaneRepair {
     }
   }
 
-  void onPulledChunk(int sender, PeerMessage.PulledChunk chunk) {
+  void onPulledChunk(int sender, DisseminationMessage.PulledChunk chunk) {
     if (fetcher.isExpected(sender)
         && assembler.addPulledChunk(sender, chunk, /* isLate= */ !fetcher.isSource(sender))) {
       fetcher.onAnswerPart(sender, chunk.bytes().getLength());

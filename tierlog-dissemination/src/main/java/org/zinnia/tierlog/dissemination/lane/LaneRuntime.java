@@ -6,8 +6,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -140,22 +141,22 @@ final class LaneRuntime {
 
     switch (message) {
       case BatchDelivery delivery -> onBatch(sender, delivery, bundles);
-      case PeerMessage.InvalidBatchDelivery delivery -> {
+      case DisseminationMessage.InvalidBatchDelivery delivery -> {
         misbehavior.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
         lane.onInvalidBatch(sender, delivery);
       }
-      case PeerMessage.PushedChunk chunk -> onPushedChunk(sender, chunk);
-      case PeerMessage.PulledChunk chunk -> repair.onPulledChunk(sender, chunk);
-      case PeerMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
-      case PeerMessage.LaneCommit commit ->
+      case DisseminationMessage.PushedChunk chunk -> onPushedChunk(sender, chunk);
+      case DisseminationMessage.PulledChunk chunk -> repair.onPulledChunk(sender, chunk);
+      case DisseminationMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
+      case DisseminationMessage.LaneCommit commit ->
           lane.offerCertificate(sender, false, commit.certificate());
-      case PeerMessage.RelayTopology topology -> {
+      case DisseminationMessage.RelayTopology topology -> {
         topologies.addTopology(sender, topology);
         lane.followView(topologies.getLatestView());
       }
-      case PeerMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
-      case PeerMessage.RelayProbe probe -> relay.onProbe(sender, probe);
-      case PeerMessage.RelayEcho echo -> relay.onEcho(sender, echo);
+      case DisseminationMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
+      case DisseminationMessage.RelayProbe probe -> relay.onProbe(sender, probe);
+      case DisseminationMessage.RelayEcho echo -> relay.onEcho(sender, echo);
       case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
       default ->
           misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());
@@ -163,7 +164,7 @@ final class LaneRuntime {
   }
 
   /** Returns the unordered batches up to a request's target, or without it the committed ones. */
-  List<StoredBatch> selectAnswer(PeerMessage.BatchRequest request) {
+  List<StoredBatch> selectAnswer(DisseminationMessage.BatchRequest request) {
     ProposalRef target = request.target();
     ProposalRef tip = lane.getChain().hasReached(target) ? target : lane.getStatus().committed();
     return lane.getChain().getPath(0, tip).stream()
@@ -220,7 +221,7 @@ final class LaneRuntime {
     repair.poll(voter, isCatchingUp, environment.isRepairUrgent().getAsBoolean());
   }
 
-  private void onPushedChunk(int sender, PeerMessage.PushedChunk chunk) {
+  private void onPushedChunk(int sender, DisseminationMessage.PushedChunk chunk) {
     if (chunk.view().equals(lane.getView())
         && (sender == lane.getLeader() || isPushSource(sender))
         && lane.getChain().getQuotas().hasRoomForChunk(lane.hasNewViewSinceOrdered())

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.zinnia.tierlog.consensus.Chain;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 

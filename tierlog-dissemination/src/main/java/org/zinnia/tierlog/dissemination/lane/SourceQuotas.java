@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.TokenBucket;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.Limits;
 
 /**
@@ -45,7 +45,7 @@ final class SourceQuotas {
   }
 
   /** A bundle's first chunk counts as full, which bounds the number of short chunks too. */
-  void onChunk(PeerMessage.PushedChunk chunk) {
+  void onChunk(DisseminationMessage.PushedChunk chunk) {
     chunkBytes += chunk.offset() == 0 ? Limits.CHUNK_BYTES : chunk.bytes().getLength();
   }
 

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -75,7 +75,7 @@ public final class TipGossip {
     if (!commits.isEmpty()) {
       nextAnnouncement.restart(epoch.getParameters().blockIntervalMs());
       outbox.multicast(
-          neighbors, new PeerMessage.LaneTips(epoch.getValidators().getEngine(), commits));
+          neighbors, new DisseminationMessage.LaneTips(epoch.getValidators().getEngine(), commits));
     }
   }
 }

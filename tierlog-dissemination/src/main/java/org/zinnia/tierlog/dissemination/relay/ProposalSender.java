@@ -8,8 +8,9 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -69,7 +70,7 @@ public final class ProposalSender {
   public void sendProposal(
       Collection<Integer> members,
       EngineMessage.Propose message,
-      PeerMessage.BatchDelivery delivery) {
+      DisseminationMessage.BatchDelivery delivery) {
     Proposal proposal = message.proposal();
     boolean isFirstCopy = !proposal.getRef().equals(lastSent);
     lastSent = proposal.getRef();
@@ -91,8 +92,8 @@ public final class ProposalSender {
 
   /** Signs a chunk of this leader's, and sends it to the hubs. */
   public void sendChunk(View view, long height, int offset, Bytes bytes) {
-    PeerMessage.PushedChunk chunk =
-        new PeerMessage.PushedChunk(
+    DisseminationMessage.PushedChunk chunk =
+        new DisseminationMessage.PushedChunk(
             committee.getEngine(), view, height, offset, bytes, Bytes.EMPTY);
     relay.pushChunk(chunk.withSignature(signMessage(chunk.createMessage(epoch))));
   }
@@ -105,7 +106,7 @@ public final class ProposalSender {
     }
   }
 
-  public void onReport(int sender, PeerMessage.RelayReport report) {
+  public void onReport(int sender, DisseminationMessage.RelayReport report) {
     if (selector != null && committee.contains(sender)) {
       selector.onReport(sender, report);
     }

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.dissemination.relay;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
@@ -46,7 +46,7 @@ public final class PushSources {
     if (substitute == NONE || clock.getNowMs() - subscribedMs > leaseMs / 2) {
       substitute = neighbor;
       subscribedMs = clock.getNowMs();
-      outbox.send(neighbor, new PeerMessage.RelaySubscription(engine, true));
+      outbox.send(neighbor, new DisseminationMessage.RelaySubscription(engine, true));
     }
   }
 
@@ -68,7 +68,7 @@ public final class PushSources {
     Long pausedMs = pauseTimesMs.get(member);
     if (pausedMs == null || clock.getNowMs() - pausedMs >= leaseMs) {
       pauseTimesMs.put(member, clock.getNowMs());
-      outbox.send(member, new PeerMessage.RelayPause(engine, true));
+      outbox.send(member, new DisseminationMessage.RelayPause(engine, true));
     }
   }
 
@@ -78,14 +78,14 @@ public final class PushSources {
       unsubscribe();
     }
     if (!isCatchingUp && substitute == NONE && !pauseTimesMs.isEmpty()) {
-      outbox.multicast(pauseTimesMs.keySet(), new PeerMessage.RelayPause(engine, false));
+      outbox.multicast(pauseTimesMs.keySet(), new DisseminationMessage.RelayPause(engine, false));
       pauseTimesMs.clear();
     }
   }
 
   private void unsubscribe() {
     if (substitute != NONE) {
-      outbox.send(substitute, new PeerMessage.RelaySubscription(engine, false));
+      outbox.send(substitute, new DisseminationMessage.RelaySubscription(engine, false));
       substitute = NONE;
     }
   }

@@ -11,8 +11,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -85,7 +86,7 @@ public final class Relay {
   }
 
   /** Passes on a batch that has just been stored. */
-  public void pushBatch(PeerMessage.BatchDelivery delivery) {
+  public void pushBatch(DisseminationMessage.BatchDelivery delivery) {
     Proposal batch = delivery.proposal();
     RelayTopologyHistory.Route route = topologies.getRoute(batch);
     int proposer = committee.getLeader(batch.getView());
@@ -107,13 +108,13 @@ public final class Relay {
   }
 
   /** Passes on a chunk that the leader has signed, without waiting for the rest of its bundle. */
-  public void pushChunk(PeerMessage.PushedChunk chunk) {
+  public void pushChunk(DisseminationMessage.PushedChunk chunk) {
     defer(listReceivers(topologies.getLatest()), chunk);
     flush();
   }
 
   /** Passes on a commit that no later batch will carry. */
-  public void pushCommit(PeerMessage.LaneCommit commit) {
+  public void pushCommit(DisseminationMessage.LaneCommit commit) {
     Set<Integer> receivers = listReceivers(topologies.getLatest());
     receivers.removeIf(committee::contains);
     defer(receivers, commit);
@@ -132,13 +133,13 @@ public final class Relay {
     }
   }
 
-  public void onProbe(int sender, PeerMessage.RelayProbe probe) {
+  public void onProbe(int sender, DisseminationMessage.RelayProbe probe) {
     if (topologies.isRelayParent(sender)) {
-      outbox.send(sender, new PeerMessage.RelayEcho(probe.engine(), probe.sentMs()));
+      outbox.send(sender, new DisseminationMessage.RelayEcho(probe.engine(), probe.sentMs()));
     }
   }
 
-  public void onEcho(int sender, PeerMessage.RelayEcho echo) {
+  public void onEcho(int sender, DisseminationMessage.RelayEcho echo) {
     upload.onEcho(sender, echo);
   }
 
@@ -178,7 +179,7 @@ public final class Relay {
 
   /** A deferred commit is redundant once a batch carries it, or a later one, in its header. */
   private static boolean isCoveredBy(Push push, Proposal batch) {
-    return push.message() instanceof PeerMessage.LaneCommit(QuorumCertificate commit)
+    return push.message() instanceof DisseminationMessage.LaneCommit(QuorumCertificate commit)
         && batch.getJustify().isCommit()
         && batch.getJustify().getCommitted().height() >= commit.getCommitted().height();
   }

@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.dissemination.relay;
 
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -54,7 +54,7 @@ public final class RelayReporter {
     boolean isExempt = exemption.isExempt();
     if (isFirstPoll || queueDelayMs > 0 || (isExempt && nowMs >= exemptionRenewalMs)) {
       exemptionRenewalMs = isExempt ? nowMs + Relay.getLeaseMs(parameters) / 2 : nowMs;
-      outbox.send(leader, new PeerMessage.RelayReport(engine, queueDelayMs, isExempt));
+      outbox.send(leader, new DisseminationMessage.RelayReport(engine, queueDelayMs, isExempt));
     }
   }
 }

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;

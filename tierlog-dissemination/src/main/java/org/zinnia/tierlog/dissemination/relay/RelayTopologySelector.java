@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -92,7 +92,7 @@ final class RelayTopologySelector {
     votedHeights[committee.getIndex(member)] = NO_VOTE;
   }
 
-  void onReport(int member, PeerMessage.RelayReport report) {
+  void onReport(int member, DisseminationMessage.RelayReport report) {
     if (report.isExempt()) {
       exemptMember(member);
     }

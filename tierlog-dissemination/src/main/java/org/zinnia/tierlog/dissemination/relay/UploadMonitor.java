@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -74,7 +74,7 @@ final class UploadMonitor {
     }
   }
 
-  void onEcho(int sender, PeerMessage.RelayEcho echo) {
+  void onEcho(int sender, DisseminationMessage.RelayEcho echo) {
     cancelProbesAfterPause();
     long nowMs = clock.getNowMs();
     Path path = paths.get(sender);
@@ -130,6 +130,6 @@ final class UploadMonitor {
     unprobedBytes = 0;
     path.probedMs = clock.getNowMs();
     path.echoDeadlineMs = path.probedMs + (long) PROBE_TIMEOUT_FACTOR * timing.laneTimeoutMs();
-    outbox.send(path.receiver, new PeerMessage.RelayProbe(engine, path.probedMs));
+    outbox.send(path.receiver, new DisseminationMessage.RelayProbe(engine, path.probedMs));
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
@@ -118,16 +119,16 @@ class ChunkAssemblerTest {
     return committee.getLeader(View.FIRST);
   }
 
-  private PeerMessage.PulledChunk createWrongChunk(int offset) {
+  private DisseminationMessage.PulledChunk createWrongChunk(int offset) {
     byte[] bytes = new byte[Limits.CHUNK_BYTES];
     fixture.random.nextBytes(bytes);
-    return new PeerMessage.PulledChunk(committee.getEngine(), offset, Bytes.wrap(bytes));
+    return new DisseminationMessage.PulledChunk(committee.getEngine(), offset, Bytes.wrap(bytes));
   }
 
-  private PeerMessage.PushedChunk signChunk(int signer, long height, int offset) {
+  private DisseminationMessage.PushedChunk signChunk(int signer, long height, int offset) {
     Bytes bytes = ChunkBuffer.sliceChunk(largeBundle.getBundle().toBytes(), offset);
-    PeerMessage.PushedChunk chunk =
-        new PeerMessage.PushedChunk(
+    DisseminationMessage.PushedChunk chunk =
+        new DisseminationMessage.PushedChunk(
             committee.getEngine(), View.FIRST, height, offset, bytes, Bytes.EMPTY);
     return chunk.withSignature(
         fixture.cluster.getEd25519Signer(signer).sign(chunk.createMessage(epoch)));
@@ -142,12 +143,12 @@ class ChunkAssemblerTest {
   private @Nullable Bytes receiveMessages(int sender, List<PeerMessage> messages) {
     BatchBody assembled = null;
     for (PeerMessage message : messages) {
-      if (message instanceof PeerMessage.PulledChunk chunk) {
+      if (message instanceof DisseminationMessage.PulledChunk chunk) {
         assertThat(assembler.addPulledChunk(sender, chunk, /* isLate= */ false)).isTrue();
       } else {
         assembled =
             assembler.assembleBody(
-                sender, (PeerMessage.BatchDelivery) message, List.of(smallBundle));
+                sender, (DisseminationMessage.BatchDelivery) message, List.of(smallBundle));
       }
     }
     return assembled == null ? null : assembled.getEncoding();

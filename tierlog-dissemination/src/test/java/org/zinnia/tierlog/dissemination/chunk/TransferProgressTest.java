@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -56,7 +56,9 @@ class TransferProgressTest {
   private boolean receiveBundle(int chunkIntervalMs) {
     for (int index = 0; index < CHUNKS_PER_BUNDLE; index++) {
       progress.onChunk(
-          new PeerMessage.PulledChunk(new EngineId(0, 0), index * Limits.CHUNK_BYTES, CHUNK), 0);
+          new DisseminationMessage.PulledChunk(
+              new EngineId(0, 0), index * Limits.CHUNK_BYTES, CHUNK),
+          0);
       advanceTime(chunkIntervalMs);
       if (!progress.isArriving()) {
         return false;

@@ -6,7 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.protocol.Limits;
@@ -137,7 +138,7 @@ class FetcherTest {
     ValidatorSet committee = epoch.getCommittees().getFirst();
     List<Integer> asked = new ArrayList<>();
     for (int nowMs = 0; asked.size() < 20; nowMs += 10) {
-      fetcher.sendRequest(List.of(), -1, new PeerMessage.ReplyRequest(1));
+      fetcher.sendRequest(List.of(), -1, new ReplyMessage.ReplyRequest(1));
       asked.add(IntStream.range(0, 8).filter(fetcher::isExpected).findAny().orElseThrow());
       assertThat(isReadyAt(nowMs)).isFalse();
       if (committee.contains(asked.getLast())) {
@@ -163,7 +164,7 @@ class FetcherTest {
         smallFetcher.onAnswerEnd(previousPeer, false);
       }
       if (smallFetcher.pollReady()) {
-        smallFetcher.sendRequest(List.of(), /* leader= */ 1, new PeerMessage.ReplyRequest(1));
+        smallFetcher.sendRequest(List.of(), /* leader= */ 1, new ReplyMessage.ReplyRequest(1));
         int peer = fixture.listener.outgoing.getLast().recipient();
         assertThat(List.of(previousPeer, peer)).isNotEqualTo(List.of(deadPeer, deadPeer));
         previousPeer = peer;
@@ -178,7 +179,7 @@ class FetcherTest {
     fetcher.onAnswerEnd(1, true);
     fetcher.onConnectionLost(1);
 
-    fetcher.sendRequest(List.of(), -1, new PeerMessage.ReplyRequest(1));
+    fetcher.sendRequest(List.of(), -1, new ReplyMessage.ReplyRequest(1));
 
     assertThat(fetcher.isExpected(1)).isFalse();
   }
@@ -198,7 +199,7 @@ class FetcherTest {
   @Test
   void oneLateAnswerDoublesTheTimeoutOnlyOnce() {
     for (int i = 0; i < 4; i++) {
-      fetcher.sendRequest(List.of(i + 1), -1, new PeerMessage.ReplyRequest(1));
+      fetcher.sendRequest(List.of(i + 1), -1, new ReplyMessage.ReplyRequest(1));
       assertThat(isReadyAt(fixture.clock.getNowMs() + 2L * timeoutMs)).isTrue();
       fetcher.onAnswerPart(1, 100);
     }
@@ -223,7 +224,7 @@ class FetcherTest {
     fetcher.sendRequest(
         List.of(1, 2),
         /* leader= */ 3,
-        new PeerMessage.BatchRequest(new EngineId(0, 0), 0, root, root, 1, null));
+        new DisseminationMessage.BatchRequest(new EngineId(0, 0), 0, root, root, 1, null));
   }
 
   private boolean isReadyAt(long nowMs) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -159,7 +159,7 @@ class LaneRepairTest {
 
     assertThat(
             dissemination.selectAnswer(
-                new PeerMessage.BatchRequest(
+                new DisseminationMessage.BatchRequest(
                     engine, 0, first.getParent(), second.getRef(), Limits.MAX_BATCH_BYTES, null)))
         .extracting(StoredBatch::ref)
         .containsExactly(first.getRef());
@@ -177,19 +177,22 @@ class LaneRepairTest {
 
   private void answerRequest(Proposal batch) {
     deliverBatch(neighbor, batch, /* isPulled= */ true);
-    dissemination.onMessage(neighbor, new PeerMessage.BatchResponseEnd(engine), List.of());
+    dissemination.onMessage(neighbor, new DisseminationMessage.BatchResponseEnd(engine), List.of());
   }
 
   private void deliverBatch(int sender, Proposal batch, boolean isPulled) {
     dissemination.onMessage(
-        sender, new PeerMessage.BatchDelivery(batch, null, isPulled, Bytes.EMPTY), List.of());
+        sender,
+        new DisseminationMessage.BatchDelivery(batch, null, isPulled, Bytes.EMPTY),
+        List.of());
   }
 
   private void offerBatch(Proposal batch) {
     fixture.listener.outgoing.clear();
     QuorumCertificate commit = fixture.cluster.certifyCommit(batch);
     dissemination.onLaneTips(
-        neighbor, new PeerMessage.LaneTips(epoch.getValidators().getEngine(), List.of(commit)));
+        neighbor,
+        new DisseminationMessage.LaneTips(epoch.getValidators().getEngine(), List.of(commit)));
     dissemination.poll();
   }
 
@@ -199,6 +202,6 @@ class LaneRepairTest {
     dissemination.poll();
     return fixture.listener.outgoing.stream()
         .map(packet -> Decoder.decodeAll(packet.frame(), PeerMessageCodec::decode))
-        .anyMatch(PeerMessage.BatchRequest.class::isInstance);
+        .anyMatch(DisseminationMessage.BatchRequest.class::isInstance);
   }
 }

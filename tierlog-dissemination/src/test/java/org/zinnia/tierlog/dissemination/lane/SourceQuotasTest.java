@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.dissemination.relay.RelayExemption;
@@ -84,7 +84,7 @@ class SourceQuotasTest {
                 lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
         dissemination.onMessage(
             relayParent,
-            new PeerMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
+            new DisseminationMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
             junk.getBundles());
       }
       storedBytes += lane.getBacklogSize();
@@ -127,7 +127,7 @@ class SourceQuotasTest {
     }
     dissemination.onMessage(
         neighbor,
-        new PeerMessage.RelaySubscription(lane.getCommittee().getEngine(), true),
+        new DisseminationMessage.RelaySubscription(lane.getCommittee().getEngine(), true),
         List.of());
 
     LongStream.range(0, 2 * quotaCount).forEach(this::pushFirstChunk);
@@ -141,8 +141,8 @@ class SourceQuotasTest {
   }
 
   private void pushFirstChunk(long parentHeight) {
-    PeerMessage.PushedChunk chunk =
-        new PeerMessage.PushedChunk(
+    DisseminationMessage.PushedChunk chunk =
+        new DisseminationMessage.PushedChunk(
             lane.getCommittee().getEngine(),
             lane.getView(),
             parentHeight + 1,
@@ -158,7 +158,7 @@ class SourceQuotasTest {
   private boolean pushBatch(int sender, ProposalRef parent, Batch payload) {
     Proposal batch = fixture.cluster.createBatch(lane.getIndex(), parent, payload);
     dissemination.onMessage(
-        sender, new PeerMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
+        sender, new DisseminationMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
     return lane.getChain().holds(batch.getRef());
   }
 }

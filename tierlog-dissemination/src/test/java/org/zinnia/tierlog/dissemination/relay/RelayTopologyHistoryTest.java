@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
-import org.zinnia.tierlog.core.message.PeerMessage.RelayTopology;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
 import org.zinnia.tierlog.core.message.RelayRoles;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -42,7 +42,7 @@ class UploadMonitorTest {
   @Test
   void echoesAfterAnOutageOrWithoutAProbeAreIgnored() {
     probeReceivers(10_000, 10_000);
-    monitor.onEcho(3, new PeerMessage.RelayEcho(engine, 0));
+    monitor.onEcho(3, new DisseminationMessage.RelayEcho(engine, 0));
     assertThat(monitor.computeQueueDelayMs()).isZero();
   }
 
@@ -62,7 +62,7 @@ class UploadMonitorTest {
     }
     for (int index = 0; index < delaysMs.length; index++) {
       setTime(sentMs + PATH_ROUND_TRIP_MS + delaysMs[index]);
-      monitor.onEcho(index + 1, new PeerMessage.RelayEcho(engine, sentMs));
+      monitor.onEcho(index + 1, new DisseminationMessage.RelayEcho(engine, sentMs));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.service.StreamCounters;
@@ -43,7 +43,7 @@ final class ScriptedLog {
   private static final int EXECUTION_LAG_BLOCKS = 5;
 
   /** What a replica receives in one block interval. The block orders batches of earlier rounds. */
-  record Round(List<PeerMessage.BatchDelivery> batches, Proposal block) {}
+  record Round(List<DisseminationMessage.BatchDelivery> batches, Proposal block) {}
 
   private record ProposedBatch(Proposal proposal, BatchBody body) {}
 
@@ -75,12 +75,13 @@ final class ScriptedLog {
 
   Round appendRound(List<List<BatchBody>> bodiesByLane) {
     Proposal block = appendBlock();
-    List<PeerMessage.BatchDelivery> deliveries = new ArrayList<>();
+    List<DisseminationMessage.BatchDelivery> deliveries = new ArrayList<>();
     for (int lane = 0; lane < lanes.size(); lane++) {
       for (BatchBody body : bodiesByLane.get(lane)) {
         Proposal proposal = lanes.get(lane).appendProposal(body.getBatch());
         unorderedBatches.get(lane).add(new ProposedBatch(proposal, body));
-        deliveries.add(new PeerMessage.BatchDelivery(proposal, null, false, body.getEncoding()));
+        deliveries.add(
+            new DisseminationMessage.BatchDelivery(proposal, null, false, body.getEncoding()));
       }
     }
     return new Round(deliveries, block);

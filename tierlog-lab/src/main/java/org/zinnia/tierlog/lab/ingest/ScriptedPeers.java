@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.dissemination.relay.RelayPlan;
@@ -97,7 +98,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   void sendRound(ScriptedLog.Round round) {
     topLayerLeader.send(
         measuredMember, new PeerMessage.Agreement(new EngineMessage.Propose(round.block(), null)));
-    for (PeerMessage.BatchDelivery batch : round.batches()) {
+    for (DisseminationMessage.BatchDelivery batch : round.batches()) {
       laneSenders.get(batch.engine().lane()).send(measuredMember, batch);
     }
     transportsByMember.forEach(
@@ -137,7 +138,7 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
 
   @Override
   public synchronized void onMessage(int sender, InboundMessage inbound) {
-    if (inbound.getMessage() instanceof PeerMessage.BatchDelivery delivery) {
+    if (inbound.getMessage() instanceof DisseminationMessage.BatchDelivery delivery) {
       relayedByteCount += delivery.body().getLength();
 
     } else if (inbound.getMessage() instanceof PeerMessage.Agreement(EngineMessage message)) {

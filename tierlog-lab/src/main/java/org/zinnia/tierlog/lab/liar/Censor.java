@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.LaneStatus;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -40,7 +43,7 @@ final class Censor extends Behavior {
   @Override
   public void multicast(Collection<Integer> members, PeerMessage message) {
     if (message instanceof GroupReport report && !penaltiesByLane.isEmpty()) {
-      Map<Integer, PeerMessage.Status> statuses = new TreeMap<>(report.statuses());
+      Map<Integer, OrderingMessage.Status> statuses = new TreeMap<>(report.statuses());
       statuses.replaceAll((_, status) -> hidePenalizedLanes(status));
       next.multicast(members, new GroupReport(report.engine(), report.votes(), statuses));
     } else {
@@ -60,9 +63,9 @@ final class Censor extends Behavior {
   @Override
   boolean acceptMessage(int sender, InboundMessage message) {
     return switch (message.getMessage()) {
-      case PeerMessage.BundleForward _ ->
+      case MempoolMessage.BundleForward _ ->
           message.getBundles().stream().allMatch(this::acceptBundle);
-      case PeerMessage.BatchDelivery batch -> {
+      case DisseminationMessage.BatchDelivery batch -> {
         if (message.getBundles().stream().filter(this::countAndCheckVictim).count() > 0) {
           penaltiesByLane
               .computeIfAbsent(batch.engine().lane(), _ -> new Deadline(context.getClock()))
@@ -72,7 +75,7 @@ final class Censor extends Behavior {
         }
         yield true;
       }
-      case PeerMessage.Status status when !penaltiesByLane.isEmpty() -> {
+      case OrderingMessage.Status status when !penaltiesByLane.isEmpty() -> {
         context.injectMessage(sender, hidePenalizedLanes(status));
         yield false;
       }
@@ -85,13 +88,13 @@ final class Censor extends Behavior {
     penaltiesByLane.values().removeIf(Deadline::hasExpired);
   }
 
-  private PeerMessage.Status hidePenalizedLanes(PeerMessage.Status status) {
+  private OrderingMessage.Status hidePenalizedLanes(OrderingMessage.Status status) {
     List<LaneStatus> lanes = new ArrayList<>(status.lanes());
     penaltiesByLane.keySet().stream()
         .filter(lane -> lane < lanes.size())
         .forEach(lane -> lanes.set(lane, new LaneStatus(NO_BATCH, NO_BATCH)));
     context.reportDeviation(Deviation.CENSORED_LANE);
-    return new PeerMessage.Status(
+    return new OrderingMessage.Status(
         status.engine(), status.executedHeight(), status.digestTag(), lanes);
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.liar;
 import java.util.Collection;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 
@@ -40,11 +41,11 @@ final class Collusion extends Behavior {
   }
 
   private boolean isSuppressed(PeerMessage message) {
-    if (message instanceof PeerMessage.EvidenceReport) {
+    if (message instanceof OrderingMessage.EvidenceReport) {
       context.reportDeviation(Deviation.SUPPRESSED_EVIDENCE);
       return true;
     }
-    if (message instanceof PeerMessage.GovernanceReport) {
+    if (message instanceof OrderingMessage.GovernanceReport) {
       return true;
     }
     if (message instanceof PeerMessage.Agreement(EngineMessage.ViewConflict _)) {

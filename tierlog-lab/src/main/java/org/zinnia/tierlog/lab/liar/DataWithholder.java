@@ -8,10 +8,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.LaneStatus;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Limits;
@@ -46,16 +48,16 @@ final class DataWithholder extends Behavior {
   @Override
   public void multicast(Collection<Integer> members, PeerMessage message) {
     switch (message) {
-      case PeerMessage.Status status -> {
+      case OrderingMessage.Status status -> {
         List<LaneStatus> lanes =
             Collections.nCopies(status.lanes().size(), new LaneStatus(CLAIMED_TIP, CLAIMED_TIP));
         next.multicast(
-            members, new PeerMessage.Status(status.engine(), Limits.MAX_COUNTER, 0, lanes));
+            members, new OrderingMessage.Status(status.engine(), Limits.MAX_COUNTER, 0, lanes));
         context.reportDeviation(Deviation.FALSE_STATUS);
       }
-      case PeerMessage.BatchDelivery _,
-          PeerMessage.BatchResponseEnd _,
-          PeerMessage.BlockResponse _,
+      case DisseminationMessage.BatchDelivery _,
+          DisseminationMessage.BatchResponseEnd _,
+          OrderingMessage.BlockResponse _,
           GroupBroadcast _,
           PeerMessage.Agreement(EngineMessage.Propose _),
           PeerMessage.Agreement(EngineMessage.Heartbeat _) -> {

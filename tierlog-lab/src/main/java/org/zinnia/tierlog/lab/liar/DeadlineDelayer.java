@@ -5,7 +5,9 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -36,7 +38,7 @@ final class DeadlineDelayer extends Behavior {
 
   @Override
   boolean acceptMessage(int sender, InboundMessage message) {
-    if (message.getMessage() instanceof PeerMessage.Status status
+    if (message.getMessage() instanceof OrderingMessage.Status status
         && context.getLeader(status.engine()) == context.getSelf()) {
       holdAction(statuses, getStatusDelayMs(), () -> context.injectMessage(sender, status));
       return false;
@@ -82,7 +84,7 @@ final class DeadlineDelayer extends Behavior {
           case PeerMessage.Agreement(EngineMessage.Propose _),
               PeerMessage.Agreement(EngineMessage.Heartbeat _) ->
               true;
-          case PeerMessage.BatchDelivery batch -> !batch.pulled();
+          case DisseminationMessage.BatchDelivery batch -> !batch.pulled();
           default -> false;
         };
     return isBroadcast

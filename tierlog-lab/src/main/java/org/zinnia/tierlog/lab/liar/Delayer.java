@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -75,7 +76,7 @@ final class Delayer extends Behavior {
           lacksCommit(propose.proposal().getView(), propose.proposal().getJustify());
       case PeerMessage.Agreement(EngineMessage.Heartbeat(QuorumCertificate highest)) ->
           lacksCommit(highest.getView(), highest);
-      case PeerMessage.BatchDelivery batch
+      case DisseminationMessage.BatchDelivery batch
           when context.getLeader(batch.engine()) == context.getSelf() && !batch.pulled() ->
           lacksCommit(batch.proposal().getView(), batch.proposal().getJustify());
       default -> false;

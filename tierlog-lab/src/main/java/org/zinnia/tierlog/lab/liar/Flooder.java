@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -173,7 +174,7 @@ final class Flooder extends Behavior {
         if (encoding.getLength() >= largest.getLength()
             && encoding.getLength() <= Math.min(2 * flow.maxBytes(), Limits.MAX_MESSAGE_BYTES)) {
           if (reader.readMessage(encoding).getMessage()
-              instanceof PeerMessage.BatchDelivery batch) {
+              instanceof DisseminationMessage.BatchDelivery batch) {
             var _ =
                 MessageReader.hashBatch(
                     new SyncMessage.OrderedBatch(batch.proposal(), batch.body()));

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
@@ -53,8 +54,8 @@ abstract class Forker extends Behavior {
     if (!targets.isEmpty()) {
       next.multicast(targets, shadow);
       context.reportDeviation(getDeviation(validators.getEngine()));
-      if (shadow instanceof PeerMessage.LaneCommit
-          || (shadow instanceof PeerMessage.BatchDelivery batch
+      if (shadow instanceof DisseminationMessage.LaneCommit
+          || (shadow instanceof DisseminationMessage.BatchDelivery batch
               && batch.proposal().getJustify().isCommit()
               && getBranch(validators).contains(batch.proposal().getJustify().getCommitted()))) {
         context.reportDeviation(Deviation.CONFLICTING_COMMIT);
@@ -72,11 +73,11 @@ abstract class Forker extends Behavior {
     }
     if (message instanceof PeerMessage.Agreement(EngineMessage.Vote vote)) {
       branch.addVote(sender, vote);
-    } else if (message instanceof PeerMessage.BatchRequest request) {
+    } else if (message instanceof DisseminationMessage.BatchRequest request) {
       List<PeerMessage> batches = branch.serveBatches(request);
       if (!batches.isEmpty()) {
         batches.forEach(batch -> next.send(sender, batch));
-        next.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
+        next.send(sender, new DisseminationMessage.BatchResponseEnd(request.engine()));
         return false;
       }
     }
@@ -106,7 +107,7 @@ abstract class Forker extends Behavior {
       case PeerMessage.Agreement(EngineMessage.Propose propose) ->
           branch.translateProposal(
               propose, parent -> createVariant(propose.proposal(), Bytes.EMPTY, parent));
-      case PeerMessage.BatchDelivery batch when !batch.pulled() ->
+      case DisseminationMessage.BatchDelivery batch when !batch.pulled() ->
           branch.translateProposal(
               new EngineMessage.Propose(batch.proposal(), batch.viewCertificate()),
               parent -> createVariant(batch.proposal(), batch.body(), parent));
@@ -116,9 +117,11 @@ abstract class Forker extends Behavior {
             ? null
             : new PeerMessage.Agreement(new EngineMessage.Heartbeat(shadow));
       }
-      case PeerMessage.LaneCommit(QuorumCertificate commit) -> {
+      case DisseminationMessage.LaneCommit(QuorumCertificate commit) -> {
         QuorumCertificate shadow = branch.translateCertificate(commit);
-        yield shadow == null || !shadow.isCommit() ? null : new PeerMessage.LaneCommit(shadow);
+        yield shadow == null || !shadow.isCommit()
+            ? null
+            : new DisseminationMessage.LaneCommit(shadow);
       }
       default -> null;
     };

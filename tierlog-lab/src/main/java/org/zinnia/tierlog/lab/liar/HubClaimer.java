@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.liar;
 import java.util.Collection;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -22,9 +23,10 @@ final class HubClaimer extends Behavior {
   @Override
   public void multicast(Collection<Integer> members, PeerMessage message) {
     switch (message) {
-      case PeerMessage.GroupBroadcast _ -> context.reportDeviation(Deviation.WITHHELD_DATA);
-      case PeerMessage.GroupReport report ->
-          next.multicast(members, new PeerMessage.GroupReport(report.engine(), Map.of(), Map.of()));
+      case OrderingMessage.GroupBroadcast _ -> context.reportDeviation(Deviation.WITHHELD_DATA);
+      case OrderingMessage.GroupReport report ->
+          next.multicast(
+              members, new OrderingMessage.GroupReport(report.engine(), Map.of(), Map.of()));
       // As the leader it is silent, so that an honest one takes over and appoints hubs.
       case PeerMessage.Agreement agreement when agreement.engine().isTopLayer() -> {}
       default -> next.multicast(members, message);
@@ -37,7 +39,7 @@ final class HubClaimer extends Behavior {
     int leader = context.getLeader(engine);
     if (nextClaim.restartIfExpired(context.getEpoch().getTiming().roundTripMs())
         && context.isHonest(leader)) {
-      next.send(leader, new PeerMessage.DirectRouteRequest(engine));
+      next.send(leader, new OrderingMessage.DirectRouteRequest(engine));
     }
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.liar;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.Limits;
@@ -30,7 +31,7 @@ final class InvalidBatchCertifier extends Forker {
   @Override
   public void multicast(Collection<Integer> members, PeerMessage message) {
     ValidatorSet committee =
-        (message instanceof PeerMessage.BatchDelivery batch && batch.pulled())
+        (message instanceof DisseminationMessage.BatchDelivery batch && batch.pulled())
             ? context.findValidators(batch.engine())
             : null;
     if (committee != null && context.countMissingSigners(committee) == 0) {

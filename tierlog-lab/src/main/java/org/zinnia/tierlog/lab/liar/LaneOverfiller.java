@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -81,7 +82,7 @@ final class LaneOverfiller extends Behavior {
       branch.onVote(sender, vote);
     }
     return branch == null
-        || !(inbound.getMessage() instanceof PeerMessage.BatchRequest request)
+        || !(inbound.getMessage() instanceof DisseminationMessage.BatchRequest request)
         || !branch.serveBatches(sender, request);
   }
 
@@ -153,7 +154,8 @@ final class LaneOverfiller extends Behavior {
           && isOverfilled()) {
         context.reportDeviation(Deviation.OVERSIZED_COMMIT);
         next.multicast(
-            listOthers(context.getEpoch().getValidators()), new PeerMessage.LaneCommit(highest));
+            listOthers(context.getEpoch().getValidators()),
+            new DisseminationMessage.LaneCommit(highest));
       }
       if (awaitedVote == null && isAnnounced && !isOverfilled()) {
         extendChain(highest);
@@ -162,7 +164,7 @@ final class LaneOverfiller extends Behavior {
     }
 
     /** Returns whether {@code request} is for a batch of this branch. */
-    boolean serveBatches(int sender, PeerMessage.BatchRequest request) {
+    boolean serveBatches(int sender, DisseminationMessage.BatchRequest request) {
       List<ProposalRef> refs = batches.stream().map(batch -> batch.proposal().getRef()).toList();
       int end = refs.indexOf(request.target()) + 1;
       if (end == 0) {
@@ -176,7 +178,7 @@ final class LaneOverfiller extends Behavior {
         next.send(sender, batches.get(index));
         answerBytes += batches.get(index).body().getLength();
       }
-      next.send(sender, new PeerMessage.BatchResponseEnd(request.engine()));
+      next.send(sender, new DisseminationMessage.BatchResponseEnd(request.engine()));
       return true;
     }
 

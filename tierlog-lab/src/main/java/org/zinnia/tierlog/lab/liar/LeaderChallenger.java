@@ -9,6 +9,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.TimeoutStatement;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
@@ -43,7 +44,7 @@ final class LeaderChallenger extends Behavior {
           case PeerMessage.Agreement(EngineMessage.Propose _),
               PeerMessage.Agreement(EngineMessage.Heartbeat _) ->
               true;
-          case PeerMessage.BatchDelivery batch ->
+          case DisseminationMessage.BatchDelivery batch ->
               !batch.pulled() && context.getLeader(batch.engine()) == context.getSelf();
           default -> false;
         };

@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.TimeoutStatement;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.ordering.block.BroadcastSignatures;
 import org.zinnia.tierlog.protocol.Limits;
@@ -55,10 +56,10 @@ final class MessageSigner {
       case EngineMessage.TimeoutVote timeoutVote ->
           signStatement(
               timeoutVote, new TimeoutStatement(timeoutVote.getEngine(), timeoutVote.round()));
-      case PeerMessage.RelayTopology topology ->
+      case DisseminationMessage.RelayTopology topology ->
           replaceField(topology, replySigner.sign(topology.createMessage(context.getEpoch())));
-      case PeerMessage.GroupBroadcast broadcast ->
-          new PeerMessage.GroupBroadcast(
+      case OrderingMessage.GroupBroadcast broadcast ->
+          new OrderingMessage.GroupBroadcast(
               context.getSelf(),
               broadcast.hub(),
               broadcast.members(),
@@ -70,7 +71,8 @@ final class MessageSigner {
                       broadcast.members(),
                       broadcast.message())));
       case Certificate certificate -> signCertificate(certificate);
-      case PeerMessage.BatchDelivery batch -> replaceBody(batch, batch.proposal(), maxBytes);
+      case DisseminationMessage.BatchDelivery batch ->
+          replaceBody(batch, batch.proposal(), maxBytes);
       case SyncMessage.OrderedBatch batch -> replaceBody(batch, batch.proposal(), maxBytes);
       default -> value;
     };

@@ -7,8 +7,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -32,7 +33,7 @@ final class OverloadFalsifier extends Behavior {
 
   @Override
   public void multicast(Collection<Integer> members, PeerMessage message) {
-    if (!(message instanceof PeerMessage.CreditGrant)) {
+    if (!(message instanceof MempoolMessage.CreditGrant)) {
       next.multicast(members, message);
     }
   }

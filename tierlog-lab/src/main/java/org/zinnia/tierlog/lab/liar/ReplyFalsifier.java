@@ -6,7 +6,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -42,7 +45,7 @@ final class ReplyFalsifier extends Behavior {
     if (!honest.isEmpty()) {
       next.multicast(honest, falsified);
       context.reportDeviation(
-          message instanceof PeerMessage.ReplyDelivery
+          message instanceof ReplyMessage.ReplyDelivery
               ? Deviation.FALSE_REPLY
               : Deviation.ALTERED_HISTORY);
     }
@@ -50,16 +53,17 @@ final class ReplyFalsifier extends Behavior {
 
   private @Nullable PeerMessage falsifyMessage(PeerMessage message) {
     return switch (message) {
-      case PeerMessage.ReplyDelivery reply ->
-          new PeerMessage.ReplyDelivery(
+      case ReplyMessage.ReplyDelivery reply ->
+          new ReplyMessage.ReplyDelivery(
               reply.height(),
               context.getKeys(context.getSelf()).replySigner().sign(reply.signature()));
-      case PeerMessage.BlockResponse response ->
-          new PeerMessage.BlockResponse(
+      case OrderingMessage.BlockResponse response ->
+          new OrderingMessage.BlockResponse(
               response.engine(), alterBlocks(response.blocks()), response.certificate());
-      case PeerMessage.BatchDelivery batch when batch.pulled() -> {
+      case DisseminationMessage.BatchDelivery batch when batch.pulled() -> {
         SyncMessage.OrderedBatch altered = alterBatch(batch.proposal(), batch.body());
-        yield new PeerMessage.BatchDelivery(altered.proposal(), null, true, altered.body());
+        yield new DisseminationMessage.BatchDelivery(
+            altered.proposal(), null, true, altered.body());
       }
       case PeerMessage.Sync(SyncMessage.OrderedBatch batch) ->
           new PeerMessage.Sync(alterBatch(batch.proposal(), batch.body()));

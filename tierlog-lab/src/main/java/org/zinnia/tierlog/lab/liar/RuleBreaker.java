@@ -10,6 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
@@ -43,7 +44,7 @@ final class RuleBreaker extends Behavior {
 
   @Override
   boolean acceptMessage(int sender, InboundMessage message) {
-    if (message.getMessage() instanceof PeerMessage.BatchDelivery batch
+    if (message.getMessage() instanceof DisseminationMessage.BatchDelivery batch
         && batch.engine().lane() == context.getStatus().lane()) {
       recentCertificates.addFirst(batch.proposal().getJustify());
       if (recentCertificates.size() > EngineConfig.PIPELINE_DEPTH) {
@@ -57,7 +58,7 @@ final class RuleBreaker extends Behavior {
   public void multicast(Collection<Integer> members, PeerMessage message) {
     PeerMessage replacement =
         switch (message) {
-          case PeerMessage.BatchDelivery batch when batch.viewCertificate() != null ->
+          case DisseminationMessage.BatchDelivery batch when batch.viewCertificate() != null ->
               createUnanchoredBatch(batch.proposal());
           case PeerMessage.Agreement(EngineMessage.Propose propose)
               when propose.getEngine().isTopLayer() ->
@@ -77,7 +78,7 @@ final class RuleBreaker extends Behavior {
           && original.getJustify().isAbove(older)) {
         Variant empty = Variant.createBatch(List.of());
         context.reportDeviation(Deviation.UNANCHORED_BATCH);
-        return new PeerMessage.BatchDelivery(
+        return new DisseminationMessage.BatchDelivery(
             new Proposal(
                 original.getView(), older.getProposal(), older, List.of(), empty.payload()),
             null,

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -79,7 +80,7 @@ final class ShadowBranch {
         proposal.getJustify().getView().equals(proposal.getView()) ? null : viewCertificate;
     return proposal.getEngine().isTopLayer()
         ? new PeerMessage.Agreement(new EngineMessage.Propose(proposal, anchor))
-        : new PeerMessage.BatchDelivery(proposal, anchor, false, link.body);
+        : new DisseminationMessage.BatchDelivery(proposal, anchor, false, link.body);
   }
 
   /** Returns the counterpart of a real certificate, or null if there is none. */
@@ -112,14 +113,14 @@ final class ShadowBranch {
   }
 
   /** Returns the batches that answer {@code request}; none if its target is not on this branch. */
-  List<PeerMessage> serveBatches(PeerMessage.BatchRequest request) {
+  List<PeerMessage> serveBatches(DisseminationMessage.BatchRequest request) {
     List<Link> chain = List.copyOf(links.values());
     List<ProposalRef> refs = chain.stream().map(link -> link.proposal.getRef()).toList();
     int end = refs.indexOf(request.target()) + 1;
     int start = Math.clamp(refs.indexOf(request.held()) + 1, 0, Math.max(0, end - 1));
     return chain.subList(start, end).stream()
         .<PeerMessage>map(
-            link -> new PeerMessage.BatchDelivery(link.proposal, null, true, link.body))
+            link -> new DisseminationMessage.BatchDelivery(link.proposal, null, true, link.body))
         .toList();
   }
 

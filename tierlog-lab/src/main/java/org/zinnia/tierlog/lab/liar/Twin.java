@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
@@ -160,8 +161,8 @@ final class Twin extends Behavior implements ReplicaListener {
         members,
         context::isHonest,
         message.getTrafficClass() == TrafficClass.BULK
-            ? new PeerMessage.BatchResponseEnd(side)
-            : new PeerMessage.RelayPause(side, false));
+            ? new DisseminationMessage.BatchResponseEnd(side)
+            : new DisseminationMessage.RelayPause(side, false));
     // One half is too small for a roll call, and a twin that starts late cannot split the first
     // view.
     boolean isQuery = message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _);

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.HdrHistogram.Histogram;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
@@ -63,7 +64,7 @@ public final class StageTimer implements Observer {
 
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-    if (message instanceof PeerMessage.LaneCommit commit) {
+    if (message instanceof DisseminationMessage.LaneCommit commit) {
       getLaneCommitTimesMs(commit.engine().lane())
           .putIfAbsent(commit.certificate().getCommitted().height(), scheduler.getNowMs());
     }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.zip.CRC32C;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
@@ -24,7 +25,9 @@ final class TraceDigest implements Observer {
     encoder.writeList(members, Encoder::writeInt);
     // A batch's hash covers its body.
     encoder.write(
-        message instanceof PeerMessage.BatchDelivery batch ? batch.proposal().getRef() : message);
+        message instanceof DisseminationMessage.BatchDelivery batch
+            ? batch.proposal().getRef()
+            : message);
     checksum.update(encoder.toBytes().asByteBuffer());
   }
 

@@ -5,7 +5,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -80,31 +84,31 @@ final class TracePrinter implements Observer {
     }
     return message.getClass().getSimpleName()
         + switch (message) {
-          case PeerMessage.BatchDelivery m ->
+          case DisseminationMessage.BatchDelivery m ->
               formatProposal(m.proposal())
                   + " "
                   + m.body().getLength()
                   + " B"
                   + (m.pulled() ? " pulled" : "");
-          case PeerMessage.LaneCommit m -> " " + m.certificate().getCommitted();
-          case PeerMessage.RelayPause m -> " " + m.isPaused();
-          case PeerMessage.BatchRequest m ->
+          case DisseminationMessage.LaneCommit m -> " " + m.certificate().getCommitted();
+          case DisseminationMessage.RelayPause m -> " " + m.isPaused();
+          case DisseminationMessage.BatchRequest m ->
               " " + m.held() + " to " + m.target() + " from block " + m.blockHeight();
-          case PeerMessage.BlockRequest m -> " " + m.blockHeight() + " to " + m.target();
-          case PeerMessage.BlockResponse m ->
+          case OrderingMessage.BlockRequest m -> " " + m.blockHeight() + " to " + m.target();
+          case OrderingMessage.BlockResponse m ->
               " " + m.blocks().size() + " blocks" + formatCertificate(m.certificate());
-          case PeerMessage.Status m ->
+          case OrderingMessage.Status m ->
               " executed "
                   + m.executedHeight()
                   + " "
                   + m.lanes().stream()
                       .map(lane -> lane.committed().height() + ".." + lane.newest().height())
                       .toList();
-          case PeerMessage.BundleForward m ->
+          case MempoolMessage.BundleForward m ->
               " " + m.route() + " " + formatBundle(m.bundle().computeHeader());
           case PeerMessage.Sync m -> " " + m.message().getClass().getSimpleName();
-          case PeerMessage.ReplyRequest m -> " " + m.height();
-          case PeerMessage.ReplyDelivery m -> " " + m.height();
+          case ReplyMessage.ReplyRequest m -> " " + m.height();
+          case ReplyMessage.ReplyDelivery m -> " " + m.height();
           default -> "";
         };
   }

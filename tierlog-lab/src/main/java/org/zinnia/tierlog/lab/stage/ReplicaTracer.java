@@ -8,7 +8,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -57,7 +59,7 @@ public final class ReplicaTracer {
   }
 
   public synchronized void onReceived(InboundMessage message) {
-    if (message.getMessage() instanceof PeerMessage.BundleForward && message.isVerified()) {
+    if (message.getMessage() instanceof MempoolMessage.BundleForward && message.isVerified()) {
       for (InstructionId id : listSampled(message.getBundles().getFirst().getHeader())) {
         recordEvent(id, TracePoint.FORWARDED);
         unproposed.put(id, 0L);
@@ -68,11 +70,11 @@ public final class ReplicaTracer {
   /** A leader of both tiers sends itself no certificate, so its next message shows the commit. */
   public void onSent(PeerMessage message) {
     switch (message) {
-      case PeerMessage.BatchDelivery batch when !batch.pulled() -> {
+      case DisseminationMessage.BatchDelivery batch when !batch.pulled() -> {
         onCertificateSent(batch.proposal().getJustify());
         onBatchSent(batch);
       }
-      case PeerMessage.LaneCommit commit -> onCertificateSent(commit.certificate());
+      case DisseminationMessage.LaneCommit commit -> onCertificateSent(commit.certificate());
       case PeerMessage.Agreement(EngineMessage.Heartbeat heartbeat) ->
           onCertificateSent(heartbeat.highest());
       default -> {}
@@ -102,7 +104,7 @@ public final class ReplicaTracer {
     }
   }
 
-  private synchronized void onBatchSent(PeerMessage.BatchDelivery batch) {
+  private synchronized void onBatchSent(DisseminationMessage.BatchDelivery batch) {
     if (!unproposed.isEmpty()) {
       for (Bundle bundle : BatchBody.parseBundles(batch.body())) {
         for (InstructionId id :

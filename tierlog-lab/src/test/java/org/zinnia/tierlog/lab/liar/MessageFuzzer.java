@@ -14,6 +14,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
@@ -125,7 +127,7 @@ public final class MessageFuzzer implements Observer {
 
     if (recordIfNovel(message) || samples.size() < MAX_SAMPLES_PER_TYPE || random.nextInt(4) == 0) {
       pool.addValue(message);
-      if (message instanceof PeerMessage.BundleForward forward) {
+      if (message instanceof MempoolMessage.BundleForward forward) {
         // Only evidence has summaries, and few runs produce any.
         pool.addValue(BundleSummary.compute(forward.bundle()));
       }
@@ -268,7 +270,7 @@ public final class MessageFuzzer implements Observer {
           if (recordIfNovel(unwrapMessage(mutant)) || random.nextInt(8) == 0) {
             addSample(unwrapMessage(mutant));
           }
-          if (mutant instanceof PeerMessage.BatchDelivery batch
+          if (mutant instanceof DisseminationMessage.BatchDelivery batch
               && random.nextInt(mutationPeriod) == 0) {
             sendCommit(batch.proposal());
           }
@@ -286,7 +288,7 @@ public final class MessageFuzzer implements Observer {
         for (int count = (2 + random.nextInt(9)) / 3; count > 0; count--) {
           value =
               random.nextInt(3) == 0
-                      && (value instanceof PeerMessage.BatchDelivery
+                      && (value instanceof DisseminationMessage.BatchDelivery
                           || value instanceof SyncMessage.OrderedBatch)
                   ? mutateBundles(value, changedFields)
                   : mutator.mutateValue(value, fieldFilter, changedFields);
@@ -308,7 +310,7 @@ public final class MessageFuzzer implements Observer {
      */
     private Object mutateBundles(Object message, Set<String> changedFields) {
       SyncMessage.OrderedBatch batch =
-          message instanceof PeerMessage.BatchDelivery delivery
+          message instanceof DisseminationMessage.BatchDelivery delivery
               ? new SyncMessage.OrderedBatch(delivery.proposal(), delivery.body())
               : (SyncMessage.OrderedBatch) message;
       BatchBundles contents = new BatchBundles(BatchBody.parseBundles(batch.body()));
@@ -326,8 +328,8 @@ public final class MessageFuzzer implements Observer {
       if (!variant.body().equals(batch.body())) {
         changedFields.add(MessageSchema.formatType(message.getClass()) + ".body");
       }
-      return message instanceof PeerMessage.BatchDelivery delivery
-          ? new PeerMessage.BatchDelivery(
+      return message instanceof DisseminationMessage.BatchDelivery delivery
+          ? new DisseminationMessage.BatchDelivery(
               proposal, delivery.viewCertificate(), delivery.pulled(), variant.body())
           : new SyncMessage.OrderedBatch(proposal, variant.body());
     }
@@ -340,7 +342,7 @@ public final class MessageFuzzer implements Observer {
           committee == null ? null : context.completeQuorum(committee, statement, Map.of());
       if (signature != null) {
         PeerMessage commit =
-            new PeerMessage.LaneCommit(new QuorumCertificate(statement, signature));
+            new DisseminationMessage.LaneCommit(new QuorumCertificate(statement, signature));
         addSample(commit);
         network.multicast(listHonestMembers(), commit);
       }

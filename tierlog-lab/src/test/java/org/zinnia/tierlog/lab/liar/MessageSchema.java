@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.protocol.agreement.Payload;
@@ -28,7 +29,7 @@ public final class MessageSchema {
 
   /** The message reader creates these from other messages. They have no encoding. */
   private static final Set<Class<?>> DERIVED_TYPES =
-      Set.of(PeerMessage.InvalidBatchDelivery.class, SyncMessage.HashedBatch.class);
+      Set.of(DisseminationMessage.InvalidBatchDelivery.class, SyncMessage.HashedBatch.class);
 
   /** Each concrete type, whichever message wraps it. */
   static final List<Class<?>> MESSAGE_TYPES =

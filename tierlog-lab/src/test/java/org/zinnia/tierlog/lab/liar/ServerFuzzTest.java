@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.BoundaryFetcher;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -122,7 +123,7 @@ class ServerFuzzTest {
               new ObserverChange(observerId, description),
               cluster.loadClientSigner(LIAR, epoch.getCrypto()));
       cluster.deliverMessage(
-          0, new PeerMessage.MemberRecordReport(epoch.getValidators().getEngine(), record));
+          0, new OrderingMessage.MemberRecordReport(epoch.getValidators().getEngine(), record));
     }
 
     cluster.commitInstruction();
@@ -223,7 +224,7 @@ class ServerFuzzTest {
                   .signProposal(epoch, createProposal(epoch, 0, epoch.getMember(0)))
                   .signature());
       messages.add(new PeerMessage.ReadinessQuery(epoch.getNumber(), null, forged));
-      messages.add(new PeerMessage.GovernanceReport(engine, forged));
+      messages.add(new OrderingMessage.GovernanceReport(engine, forged));
       // The fuzzer would have a signed record committed, which ends the liar's replica.
       if (member != LIAR) {
         messages.add(

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -102,7 +103,7 @@ class CarriedPromotionTest {
         new ServerHooks() {
           @Override
           public boolean acceptMessage(int sender, InboundMessage message) {
-            return !(message.getMessage() instanceof PeerMessage.BlockRequest request
+            return !(message.getMessage() instanceof OrderingMessage.BlockRequest request
                     && request.blockHeight() == 0)
                 && !message
                     .getMessage()

@@ -16,6 +16,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -131,7 +133,7 @@ class CommitPathTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.LaneCommit(QuorumCertificate commit)
+            if (message instanceof DisseminationMessage.LaneCommit(QuorumCertificate commit)
                 && batchTimesMs.containsKey(commit.getCommitted())) {
               laneDelaysMs.add(
                   cluster.getScheduler().getNowMs() - batchTimesMs.remove(commit.getCommitted()));
@@ -182,10 +184,10 @@ class CommitPathTest {
       case PeerMessage.Agreement(EngineMessage.Heartbeat _)
           when fault == Fault.DROPS_CERTIFICATES ->
           null;
-      case PeerMessage.GroupReport report when fault == Fault.FORGES_COPIES -> {
+      case OrderingMessage.GroupReport report when fault == Fault.FORGES_COPIES -> {
         Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
         votes.replaceAll((_, vote) -> forgeVote(vote));
-        yield new PeerMessage.GroupReport(report.engine(), votes, report.statuses());
+        yield new OrderingMessage.GroupReport(report.engine(), votes, report.statuses());
       }
       default -> message;
     };

@@ -18,7 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.core.port.LogStore;
@@ -271,7 +273,7 @@ class DiscardedLogTest {
   @Test
   void aSecondPlanNeedsNoRestoreAfterALyingSourceHasSuppliedOnlyItsSnapshot() {
     startClusterWithWithholdingLiar(
-        message -> message instanceof PeerMessage.BlockResponse || isUncommittedBlock(message),
+        message -> message instanceof OrderingMessage.BlockResponse || isUncommittedBlock(message),
         true);
     failPlanOfLyingSource(0);
 
@@ -284,7 +286,7 @@ class DiscardedLogTest {
   void aSnapshotIsNotInstalledUnderAPlanWithoutACertifiedBlockAboveIt(boolean withholdsBlocks) {
     startClusterWithWithholdingLiar(
         message ->
-            message instanceof PeerMessage.BlockResponse
+            message instanceof OrderingMessage.BlockResponse
                 || isUncommittedBlock(message)
                 || (message instanceof PeerMessage.Sync(SyncMessage answer)
                     && (withholdsBlocks
@@ -305,8 +307,9 @@ class DiscardedLogTest {
   }
 
   private static boolean isUncommittedBlock(PeerMessage message) {
-    return (message instanceof PeerMessage.BlockResponse response && response.certificate() == null)
-        || message instanceof PeerMessage.GroupBroadcast
+    return (message instanceof OrderingMessage.BlockResponse response
+            && response.certificate() == null)
+        || message instanceof OrderingMessage.GroupBroadcast
         || message instanceof PeerMessage.Agreement(EngineMessage.Propose _);
   }
 
@@ -518,7 +521,7 @@ class DiscardedLogTest {
       Predicate<PeerMessage> isWithheld, boolean usesSnapshots) {
     ServerHooks withholding =
         Fixtures.rewriteMessages(
-            message -> isWithheld.test(message) ? new PeerMessage.ReplyRequest(0) : message);
+            message -> isWithheld.test(message) ? new ReplyMessage.ReplyRequest(0) : message);
     startCluster(
         new ServerHooks() {
           @Override
@@ -785,7 +788,7 @@ class DiscardedLogTest {
       @Override
       public boolean acceptMessage(int sender, InboundMessage message) {
         return !(message.getMessage() instanceof PeerMessage.TermNotice
-            || message.getMessage() instanceof PeerMessage.BlockResponse
+            || message.getMessage() instanceof OrderingMessage.BlockResponse
             || message.getMessage() instanceof PeerMessage.Sync(SyncMessage.SnapshotOffer _)
             || (message.getMessage() instanceof PeerMessage.Agreement(EngineMessage agreement)
                 && agreement.toString().contains(" of term ")));

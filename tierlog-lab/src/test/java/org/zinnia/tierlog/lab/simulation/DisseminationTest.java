@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -42,12 +43,12 @@ class DisseminationTest {
 
     @Override
     public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-      if (message instanceof PeerMessage.BatchDelivery batch) {
+      if (message instanceof DisseminationMessage.BatchDelivery batch) {
         long byteCount = (long) members.size() * batch.body().getLength();
         batchBytesBySender.merge(machine.getMember(), byteCount, Long::sum);
         sizesByBatch.put(batch.proposal().getRef(), batch.body().getLength());
         pulledBytes += batch.pulled() ? byteCount : 0;
-      } else if (message instanceof PeerMessage.RelayTopology) {
+      } else if (message instanceof DisseminationMessage.RelayTopology) {
         topologies.add(message);
       }
     }

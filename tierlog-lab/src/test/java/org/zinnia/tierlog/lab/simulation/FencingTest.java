@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -127,14 +129,14 @@ class FencingTest {
     cluster.addObserver(new NoFalseAccusation());
     // The record is invalid in epoch 1.
     injectedMessages.add(
-        new PeerMessage.GovernanceReport(
+        new OrderingMessage.GovernanceReport(
             new EngineId(1, EngineId.TOP_LAYER), Fixtures.signFifthMember(cluster)));
     cluster.getScheduler().runFor(1000);
     assertThat(injectedMessages).isEmpty();
     isDropped =
         message ->
             usesSnapshot
-                && message instanceof PeerMessage.BlockResponse
+                && message instanceof OrderingMessage.BlockResponse
                 && getMachine(3).getLog().getSpans().size() == 1;
     Member replaced = SimulatedKeys.createMember(cluster.getSpec(), liar, 1);
     new SimulatedOperators(cluster).changeMembers(List.of(new MemberChange(liar, replaced)));
@@ -191,7 +193,7 @@ class FencingTest {
     liar = committee.getLeader(genesis.getView());
     machines.forEach(Machine::startProcess);
     injectedMessages.add(
-        new PeerMessage.BatchDelivery(batch, null, false, BatchBody.EMPTY.getEncoding()));
+        new DisseminationMessage.BatchDelivery(batch, null, false, BatchBody.EMPTY.getEncoding()));
     cluster.getScheduler().runFor(STALL_MS);
     assertThat(appendedProposals).contains(batch);
 
@@ -234,7 +236,7 @@ class FencingTest {
 
     isDropped =
         message ->
-            message instanceof PeerMessage.BlockResponse
+            message instanceof OrderingMessage.BlockResponse
                 && getMachine(3).getLog().getSpans().size() == 1;
     getMachine(3).startProcess();
 
@@ -284,8 +286,8 @@ class FencingTest {
         message ->
             message instanceof PeerMessage.StartAnswer
                 || (getMachine(3).getLog().getSpans().size() == 1
-                    ? message instanceof PeerMessage.BlockResponse
-                        || message instanceof PeerMessage.BatchDelivery
+                    ? message instanceof OrderingMessage.BlockResponse
+                        || message instanceof DisseminationMessage.BatchDelivery
                     : message instanceof PeerMessage.Sync);
     heal.run();
     waitUntil(() -> getMachine(3).getLog().getSpans().size() == 2);

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -23,7 +24,7 @@ class FloodTest {
 
   /** A reader creates the first from an invalid batch, and always converts the second. */
   private static final List<Class<?>> CONVERTED_TYPES =
-      List.of(PeerMessage.InvalidBatchDelivery.class, SyncMessage.OrderedBatch.class);
+      List.of(DisseminationMessage.InvalidBatchDelivery.class, SyncMessage.OrderedBatch.class);
 
   private final Set<Class<?>> receivedTypes = new HashSet<>(CONVERTED_TYPES);
   private int maxMessageBytes;
@@ -67,7 +68,7 @@ class FloodTest {
         case PeerMessage.Sync sync -> receivedTypes.add(sync.message().getClass());
         default -> {}
       }
-      if (!(message instanceof PeerMessage.InvalidBatchDelivery)) {
+      if (!(message instanceof DisseminationMessage.InvalidBatchDelivery)) {
         maxMessageBytes = Math.max(maxMessageBytes, message.toBytes().getLength());
       }
       return true;

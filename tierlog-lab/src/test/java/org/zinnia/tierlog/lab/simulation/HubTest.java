@@ -20,9 +20,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -227,7 +229,7 @@ class HubTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.LaneCommit
+            if (message instanceof DisseminationMessage.LaneCommit
                 && List.copyOf(members).equals(List.of(leader))) {
               reminderSenders.add(machine.getMember());
             } else if (message instanceof PeerMessage.Agreement(EngineMessage.Propose propose)
@@ -253,7 +255,7 @@ class HubTest {
         startManyLanes(
             message ->
                 switch (message) {
-                  case PeerMessage.Status _ when areStatusesLost.get() -> null;
+                  case OrderingMessage.Status _ when areStatusesLost.get() -> null;
                   case GroupReport report when areStatusesLost.get() ->
                       new GroupReport(report.engine(), report.votes(), Map.of());
                   default -> message;
@@ -264,7 +266,7 @@ class HubTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.LaneCommit
+            if (message instanceof DisseminationMessage.LaneCommit
                 && machine.getMember() == leader
                 && members.size() > MEMBER_COUNT / 3) {
               announcements.add(message);
@@ -300,7 +302,7 @@ class HubTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.Status && machine.equals(follower)) {
+            if (message instanceof OrderingMessage.Status && machine.equals(follower)) {
               receivers.addAll(members);
             }
           }
@@ -408,7 +410,7 @@ class HubTest {
     return switch (message) {
       case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.getEngine().isTopLayer() ->
           fault == HubFault.CLAIMS_THE_ROLE
-              ? new PeerMessage.DirectRouteRequest(vote.getEngine())
+              ? new OrderingMessage.DirectRouteRequest(vote.getEngine())
               : null;
       case GroupBroadcast _ when fault == HubFault.DROPS_BROADCASTS -> null;
       case GroupBroadcast(
@@ -440,7 +442,7 @@ class HubTest {
 
   private static GroupReport falsifyReport(int hub, HubFault fault, GroupReport report) {
     Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
-    Map<Integer, PeerMessage.Status> statuses = new TreeMap<>(report.statuses());
+    Map<Integer, OrderingMessage.Status> statuses = new TreeMap<>(report.statuses());
     votes.remove(hub);
     switch (fault) {
       case DROPS_VOTES, CLAIMS_THE_ROLE -> votes.clear();

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.liar.Lie;
@@ -227,7 +228,7 @@ class KnownFailureTest {
           @Override
           public boolean acceptMessage(int sender, InboundMessage inbound) {
             return !dropsProposals
-                || !(inbound.getMessage() instanceof PeerMessage.BatchDelivery
+                || !(inbound.getMessage() instanceof DisseminationMessage.BatchDelivery
                     || inbound.getMessage()
                         instanceof PeerMessage.Agreement(EngineMessage.Propose _));
           }

@@ -9,6 +9,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -60,7 +62,7 @@ class LaneLeaderTest {
     // This stream's home lane is the other committee, which keeps its quorum and its leader.
     SimulatedClient client =
         cluster.addClient(new StreamId(committee.getFirst(), 1), RARE_INTERVAL_MS, 0);
-    List<PeerMessage.BundleForward.Route> routes = new ArrayList<>();
+    List<MempoolMessage.BundleForward.Route> routes = new ArrayList<>();
     cluster.getScheduler().runFor(3000);
     Runnable healing =
         Fixtures.partition(cluster, committee.stream().map(cluster.getMachines()::get).toList());
@@ -70,7 +72,7 @@ class LaneLeaderTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.BundleForward forward) {
+            if (message instanceof MempoolMessage.BundleForward forward) {
               routes.add(forward.route());
             }
           }
@@ -82,7 +84,7 @@ class LaneLeaderTest {
     cluster.getScheduler().runFor(3000);
 
     assertThat(client.getSavedCount()).isOne();
-    assertThat(routes).containsOnly(PeerMessage.BundleForward.Route.ENTRY);
+    assertThat(routes).containsOnly(MempoolMessage.BundleForward.Route.ENTRY);
   }
 
   /** Bug 822: a leader that had been replaced for its slow link relayed its successor's batches. */
@@ -96,13 +98,13 @@ class LaneLeaderTest {
     cluster.getScheduler().runFor(8000);
     ValidatorSet committee = cluster.getEpoch(0).getCommittees().getFirst();
     int leader = committee.getLeader(View.FIRST);
-    List<PeerMessage.RelayTopology> topologies = new ArrayList<>();
+    List<DisseminationMessage.RelayTopology> topologies = new ArrayList<>();
     cluster.addObserver(
         new Observer() {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.RelayTopology topology
+            if (message instanceof DisseminationMessage.RelayTopology topology
                 && topology.viewCertificate() != null) {
               topologies.add(topology);
             }
@@ -118,7 +120,7 @@ class LaneLeaderTest {
             cluster.getScheduler().getNowMs() + 5000);
     cluster.getScheduler().runUntil(() -> !topologies.isEmpty(), 5000);
 
-    PeerMessage.RelayTopology first = topologies.getFirst();
+    DisseminationMessage.RelayTopology first = topologies.getFirst();
     assertThat(first.roles().absentMembers().get(leader)).isFalse();
     assertThat(first.roles().relaySlots().get(committee.getIndex(leader))).isFalse();
   }

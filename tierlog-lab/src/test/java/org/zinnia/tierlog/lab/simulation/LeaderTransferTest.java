@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.simulation.LoadResult.LeaderChange;
@@ -100,7 +101,7 @@ class LeaderTransferTest {
             // The liars vote, and propose nothing as leaders.
             return switch (inbound.getMessage()) {
               case PeerMessage.Agreement(EngineMessage.Propose _) -> !liars.contains(sender);
-              case PeerMessage.BatchDelivery batch ->
+              case DisseminationMessage.BatchDelivery batch ->
                   batch.pulled()
                       || !liars.contains(
                           cluster

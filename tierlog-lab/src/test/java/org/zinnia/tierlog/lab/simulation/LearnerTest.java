@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -89,7 +90,7 @@ class LearnerTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.PromotionRequest && machine.equals(learner)) {
+            if (message instanceof OrderingMessage.PromotionRequest && machine.equals(learner)) {
               cluster.getScheduler().scheduleAfter(10, learner::killProcess);
             }
           }
@@ -147,7 +148,7 @@ class LearnerTest {
             @Override
             public boolean acceptMessage(int sender, InboundMessage inbound) {
               return member != censor.get()
-                  || !(inbound.getMessage() instanceof PeerMessage.PromotionRequest);
+                  || !(inbound.getMessage() instanceof OrderingMessage.PromotionRequest);
             }
           };
       spec = spec.withMachine(member, new ClusterSpec.MachineSpec(member, hooks, true));
@@ -168,7 +169,7 @@ class LearnerTest {
     ServerHooks hooks =
         Fixtures.rewriteMessages(
             message -> {
-              if (!(message instanceof PeerMessage.PromotionRequest request)) {
+              if (!(message instanceof OrderingMessage.PromotionRequest request)) {
                 return message;
               }
               requestCount.incrementAndGet();
@@ -177,7 +178,7 @@ class LearnerTest {
               Signer signer =
                   SimulatedKeys.createReplicaKeys(NEW_MEMBER, 1, SimulatedKeys.CRYPTO.bls())
                       .replySigner();
-              return new PeerMessage.PromotionRequest(
+              return new OrderingMessage.PromotionRequest(
                   request.engine(),
                   Promotion.sign(
                       epoch,

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
@@ -283,7 +284,7 @@ class ObserverTest {
 
   @Test
   void aLeaderThatOmitsTheSwitchIsReplaced() {
-    dropAtFaultyNodes(PeerMessage.MemberRecordReport.class::isInstance);
+    dropAtFaultyNodes(OrderingMessage.MemberRecordReport.class::isInstance);
     startCluster();
     faultyIds.add(cluster.getSite(1).getStatus().topLayerLeader());
 

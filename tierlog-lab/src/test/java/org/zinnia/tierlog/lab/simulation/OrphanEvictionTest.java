@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -41,8 +42,8 @@ class OrphanEvictionTest {
     ServerHooks hooks =
         Fixtures.rewriteMessages(
             message ->
-                areRequestsLost.get() && message instanceof PeerMessage.BatchRequest
-                    ? new PeerMessage.ReplyRequest(0)
+                areRequestsLost.get() && message instanceof DisseminationMessage.BatchRequest
+                    ? new ReplyMessage.ReplyRequest(0)
                     : message);
     NetworkProfile base = Scenario.CONTINENTAL;
     int regionCount = base.regions().size();

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.Network;
@@ -116,12 +118,13 @@ class PlanSourceTest {
         createRewritingHooks(
             message ->
                 switch (message) {
-                  case PeerMessage.BlockResponse answer ->
+                  case OrderingMessage.BlockResponse answer ->
                       isSilent
                           ? null
-                          : new PeerMessage.BlockResponse(answer.engine(), List.of(), null);
-                  case PeerMessage.BatchResponseEnd _ -> isSilent ? null : message;
-                  case PeerMessage.BatchDelivery _, PeerMessage.PulledChunk _ -> null;
+                          : new OrderingMessage.BlockResponse(answer.engine(), List.of(), null);
+                  case DisseminationMessage.BatchResponseEnd _ -> isSilent ? null : message;
+                  case DisseminationMessage.BatchDelivery _, DisseminationMessage.PulledChunk _ ->
+                      null;
                   default -> message;
                 });
     loseVotersDisks(

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredRun;
@@ -201,8 +202,8 @@ class PlantedBugTest {
     ServerHooks hooks =
         Fixtures.rewriteMessages(
             message ->
-                message instanceof PeerMessage.ReplyDelivery reply
-                    ? new PeerMessage.ReplyDelivery(reply.height() + 1, reply.signature())
+                message instanceof ReplyMessage.ReplyDelivery reply
+                    ? new ReplyMessage.ReplyDelivery(reply.height() + 1, reply.signature())
                     : message);
 
     assertViolation(

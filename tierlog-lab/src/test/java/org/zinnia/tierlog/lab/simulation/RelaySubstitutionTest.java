@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.dissemination.relay.RelayPlan;
@@ -86,7 +87,7 @@ class RelaySubstitutionTest {
     faultyRelays.add(plan.getRelayParent(validator));
     cluster.getScheduler().runFor(2000);
 
-    List<PeerMessage.BatchDelivery> deliveries = new ArrayList<>();
+    List<DisseminationMessage.BatchDelivery> deliveries = new ArrayList<>();
     cluster.addObserver(
         new Observer() {
           @Override
@@ -94,7 +95,7 @@ class RelaySubstitutionTest {
               Machine machine, Collection<Integer> members, PeerMessage message) {
             if (machine.getMember() == leader
                 && members.contains(validator)
-                && message instanceof PeerMessage.BatchDelivery batch
+                && message instanceof DisseminationMessage.BatchDelivery batch
                 && batch.proposal().getBatch().hasContent()) {
               deliveries.add(batch);
             }
@@ -102,7 +103,9 @@ class RelaySubstitutionTest {
         });
     cluster.getScheduler().runFor(3000);
 
-    assertThat(deliveries).hasSizeGreaterThan(10).noneMatch(PeerMessage.BatchDelivery::pulled);
+    assertThat(deliveries)
+        .hasSizeGreaterThan(10)
+        .noneMatch(DisseminationMessage.BatchDelivery::pulled);
   }
 
   private ServerHooks createHooks() {
@@ -114,7 +117,8 @@ class RelaySubstitutionTest {
       public Network decorateNetwork(Network network) {
         int member = nextMember++;
         return (receivers, message) -> {
-          if (!(message instanceof PeerMessage.BatchDelivery && faultyRelays.contains(member))) {
+          if (!(message instanceof DisseminationMessage.BatchDelivery
+              && faultyRelays.contains(member))) {
             network.multicast(receivers, message);
           } else if (pushesLate) {
             cluster
@@ -130,7 +134,7 @@ class RelaySubstitutionTest {
     return new Observer() {
       @Override
       public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-        if (message instanceof PeerMessage.BatchDelivery batch) {
+        if (message instanceof DisseminationMessage.BatchDelivery batch) {
           long byteCount = (long) members.size() * batch.body().getLength();
           sentBytes += byteCount;
           pulledBytes += batch.pulled() ? byteCount : 0;

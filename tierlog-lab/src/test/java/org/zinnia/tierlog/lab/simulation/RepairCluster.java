@@ -18,6 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.OutcomeLeaf;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -157,7 +158,7 @@ final class RepairCluster {
             case PeerMessage.Sync(SyncMessage answer) when forgingMembers.contains(member) ->
                 network.multicast(members, new PeerMessage.Sync(forgeAnswer(answer, random)));
             // A replica that is far behind must install a snapshot instead of replaying.
-            case PeerMessage.BlockRequest request
+            case OrderingMessage.BlockRequest request
                 when run.cluster.getCommittedHeight() - request.blockHeight()
                     > 2 * SnapshotCluster.LAG_BLOCKS -> {}
             default -> network.multicast(members, message);

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.StateRange;
 import org.zinnia.tierlog.core.port.Network;
@@ -81,7 +82,7 @@ class SlowSnapshotTest {
       @Override
       public Network decorateNetwork(Network network) {
         return (members, message) -> {
-          if (message instanceof PeerMessage.BatchRequest
+          if (message instanceof DisseminationMessage.BatchRequest
               && run.getMachine(3).hasLostDisk()
               && run.getMachine(3).getLog().getSpans().size() == 1) {
             batchRequestCount++;

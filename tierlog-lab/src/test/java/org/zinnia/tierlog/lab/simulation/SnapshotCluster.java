@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ExecutionStore;
@@ -136,7 +136,7 @@ final class SnapshotCluster {
       @Override
       public Network decorateNetwork(Network network) {
         return (members, message) -> {
-          if (!(message instanceof PeerMessage.BlockRequest request
+          if (!(message instanceof OrderingMessage.BlockRequest request
               && cluster.getCommittedHeight() - request.blockHeight() > 2 * LAG_BLOCKS)) {
             network.multicast(members, message);
           }

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -293,7 +294,7 @@ class SnapshotTest {
               case PeerMessage.Sync(SyncMessage.StateRange _) ->
                   answerCount.incrementAndGet() % 3 != 0;
               // Replay must not close the lag first.
-              case PeerMessage.BatchDelivery _ -> false;
+              case DisseminationMessage.BatchDelivery _ -> false;
               default -> true;
             };
           }
@@ -329,7 +330,7 @@ class SnapshotTest {
               return rangeCount.incrementAndGet() <= 2;
             }
             // Replay must not close the lag first.
-            return !(message.getMessage() instanceof PeerMessage.BatchDelivery);
+            return !(message.getMessage() instanceof DisseminationMessage.BatchDelivery);
           }
         };
     SnapshotCluster lossy =

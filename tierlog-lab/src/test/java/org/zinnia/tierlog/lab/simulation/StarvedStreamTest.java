@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.InboundMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -65,14 +66,14 @@ class StarvedStreamTest {
                   .getLast()
                   .multicast(
                       committee.getMembers().stream().filter(member -> member != leader).toList(),
-                      new PeerMessage.CreditGrant(committee.getEngine(), victim, 0, true));
+                      new MempoolMessage.CreditGrant(committee.getEngine(), victim, 0, true));
             }
             return replica.poll();
           }
 
           @Override
           public boolean acceptMessage(int sender, InboundMessage inbound) {
-            return !(inbound.getMessage() instanceof PeerMessage.BundleForward forward
+            return !(inbound.getMessage() instanceof MempoolMessage.BundleForward forward
                 && forward.bundle().getStream().equals(censoredStream));
           }
 

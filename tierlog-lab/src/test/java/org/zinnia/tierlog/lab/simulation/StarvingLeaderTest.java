@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage.PushedChunk;
 import org.zinnia.tierlog.core.message.InboundMessage;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
-import org.zinnia.tierlog.core.message.PeerMessage.PushedChunk;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
@@ -99,7 +99,7 @@ class StarvingLeaderTest {
                   .getLast()
                   .multicast(
                       List.of(member),
-                      new PeerMessage.CreditGrant(committee.getEngine(), member, 0, true));
+                      new MempoolMessage.CreditGrant(committee.getEngine(), member, 0, true));
             }
             return forward.route() == BundleForward.Route.DEMANDED
                 || validators.indexOf(member) >= victimCount;

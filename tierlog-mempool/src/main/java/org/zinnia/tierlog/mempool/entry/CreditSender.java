@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
-import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
@@ -134,10 +134,10 @@ final class CreditSender {
     return getReceiver(lane) != lane.getLeader();
   }
 
-  void onGrant(int sender, PeerMessage.CreditGrant grant) {
+  void onGrant(int sender, MempoolMessage.CreditGrant grant) {
     Lane lane = lanes.get(grant.engine().lane());
     if (sender == lane.getLeader()
-        && grant.member() == PeerMessage.CreditGrant.ANY_MEMBER
+        && grant.member() == MempoolMessage.CreditGrant.ANY_MEMBER
         && lane.getCommittee().contains(outbox.getSelf())) {
       load.onOverloadNotice();
     } else if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {

@@ -12,7 +12,7 @@ import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -165,7 +165,7 @@ public final class EntryReplica {
     return new Admission.Accepted();
   }
 
-  public void onGrant(int leader, PeerMessage.CreditGrant grant) {
+  public void onGrant(int leader, MempoolMessage.CreditGrant grant) {
     sender.onGrant(leader, grant);
   }
 

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;

@@ -3,7 +3,7 @@ package org.zinnia.tierlog.mempool.queue;
 import java.util.HashMap;
 import java.util.Map;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -58,7 +58,7 @@ final class CreditGrants {
   void onThrottledCopy(int entryReplica, int member) {
     Request request = requestsByMember.get(member);
     if (request == null || request.entryReplica != entryReplica) {
-      outbox.send(entryReplica, new PeerMessage.CreditGrant(engine, member, 0, true));
+      outbox.send(entryReplica, new MempoolMessage.CreditGrant(engine, member, 0, true));
     }
   }
 
@@ -70,7 +70,7 @@ final class CreditGrants {
             request.isThrottled = false;
             outbox.send(
                 request.entryReplica,
-                new PeerMessage.CreditGrant(engine, member, request.grantedCost, false));
+                new MempoolMessage.CreditGrant(engine, member, request.grantedCost, false));
           }
         });
   }
@@ -117,7 +117,7 @@ final class CreditGrants {
       request.peakCost = Math.max(cost, isCurrent ? request.peakCost : request.peakCost / 2);
       outbox.send(
           entryReplica,
-          new PeerMessage.CreditGrant(engine, member, request.grantedCost, isThrottled));
+          new MempoolMessage.CreditGrant(engine, member, request.grantedCost, isThrottled));
     }
   }
 }

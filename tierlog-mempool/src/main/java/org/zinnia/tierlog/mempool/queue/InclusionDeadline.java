@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.budget.Cost;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.HeldBatch;

@@ -10,8 +10,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.core.message.MempoolMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -38,7 +39,7 @@ class StreamRoutingTest {
   private final Epoch epoch = fixture.start.epoch();
   private final Timing timing = epoch.getTiming();
   private final Lane home = fixture.lanes.get((epoch.getLane(0) + 1) % LANE_COUNT);
-  private final List<PeerMessage.BundleForward> forwards = new ArrayList<>();
+  private final List<MempoolMessage.BundleForward> forwards = new ArrayList<>();
   private final List<Integer> validatorReceivers = new ArrayList<>();
   private final LoadMeter load = new LoadMeter(fixture.clock, timing, MEMBER_COUNT, LANE_COUNT);
 
@@ -175,7 +176,7 @@ class StreamRoutingTest {
   }
 
   private void recordForward(Collection<Integer> members, PeerMessage message) {
-    forwards.add((PeerMessage.BundleForward) message);
+    forwards.add((MempoolMessage.BundleForward) message);
     int leader = fixture.lanes.get(forwards.getLast().engine().lane()).getLeader();
     if (forwards.getLast().route() != Route.ESCALATED && !members.contains(leader)) {
       validatorReceivers.addAll(members);
@@ -211,8 +212,8 @@ class StreamRoutingTest {
     return fixture.cluster.createBundle(STREAM, sequence, 1, BUNDLE_BYTES);
   }
 
-  private static PeerMessage.CreditGrant createGrant(Lane lane, long cost, boolean isThrottled) {
-    return new PeerMessage.CreditGrant(
+  private static MempoolMessage.CreditGrant createGrant(Lane lane, long cost, boolean isThrottled) {
+    return new MempoolMessage.CreditGrant(
         lane.getCommittee().getEngine(), STREAM.member(), cost, isThrottled);
   }
 }

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
@@ -39,7 +39,7 @@ class CreditGrantsTest {
         .forEach(member -> grants.onRequest(ENTRY_REPLICA, member, POOL_COST, false));
 
     assertThat(takeGrants())
-        .extracting(PeerMessage.CreditGrant::cost)
+        .extracting(MempoolMessage.CreditGrant::cost)
         .startsWith(POOL_COST)
         .endsWith(POOL_COST / 2, POOL_COST / 2);
   }
@@ -49,9 +49,9 @@ class CreditGrantsTest {
     IntStream.range(0, MEMBER_COUNT)
         .forEach(member -> grants.onRequest(ENTRY_REPLICA, member, POOL_COST, true));
 
-    List<PeerMessage.CreditGrant> sent = takeGrants();
-    assertThat(sent).hasSize(MEMBER_COUNT).allMatch(PeerMessage.CreditGrant::isThrottled);
-    assertThat(sent.stream().mapToLong(PeerMessage.CreditGrant::cost).sum())
+    List<MempoolMessage.CreditGrant> sent = takeGrants();
+    assertThat(sent).hasSize(MEMBER_COUNT).allMatch(MempoolMessage.CreditGrant::isThrottled);
+    assertThat(sent.stream().mapToLong(MempoolMessage.CreditGrant::cost).sum())
         .isLessThan(2 * POOL_COST);
   }
 
@@ -65,10 +65,10 @@ class CreditGrantsTest {
     assertThat(takeGrants()).hasSize(4);
   }
 
-  private List<PeerMessage.CreditGrant> takeGrants() {
+  private List<MempoolMessage.CreditGrant> takeGrants() {
     return Stream.generate(fixture.outbox::takeLoopback)
         .takeWhile(Objects::nonNull)
-        .map(envelope -> (PeerMessage.CreditGrant) envelope.message())
+        .map(envelope -> (MempoolMessage.CreditGrant) envelope.message())
         .toList();
   }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.budget.RunTime;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward.Route;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.dissemination.lane.Lane;

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
@@ -64,13 +65,13 @@ final class BlockFetcher {
 
   /** Returns a request for the blocks that follow this replica's committed ones. */
   PeerMessage createRequest() {
-    return new PeerMessage.BlockRequest(
+    return new OrderingMessage.BlockRequest(
         epoch.getValidators().getEngine(),
         Math.max(waitingHeight, chain.getRoot().height()),
         target == null ? chain.getRoot() : target);
   }
 
-  void onResponse(int sender, PeerMessage.BlockResponse response) {
+  void onResponse(int sender, OrderingMessage.BlockResponse response) {
     QuorumCertificate certificate = response.certificate();
     ProposalRef tip = target;
     if (certificate != null && certificate.isCommit()) {

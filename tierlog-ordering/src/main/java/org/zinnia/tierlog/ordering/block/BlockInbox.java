@@ -8,7 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -23,7 +23,8 @@ final class BlockInbox {
    */
   private static final int MAX_HEIGHT_AHEAD = 256;
 
-  private static final int MAX_BLOCKS = MAX_HEIGHT_AHEAD + 2 * PeerMessage.BlockResponse.MAX_BLOCKS;
+  private static final int MAX_BLOCKS =
+      MAX_HEIGHT_AHEAD + 2 * OrderingMessage.BlockResponse.MAX_BLOCKS;
 
   /** Has room for two answers to a pull, and for the proposals that arrive meanwhile. */
   private static final int MAX_BYTES = 4 * Limits.MAX_MESSAGE_BYTES;

@@ -2,7 +2,7 @@ package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.dissemination.lane.Lane;
@@ -60,7 +61,7 @@ final class EvidencePool {
     }
     return verifiedByLane.values().stream()
         .filter(evidence -> !lanes.get(evidence.getEngine().lane()).isSuspended())
-        .<PeerMessage>map(PeerMessage.EvidenceReport::new)
+        .<PeerMessage>map(OrderingMessage.EvidenceReport::new)
         .toList();
   }
 }

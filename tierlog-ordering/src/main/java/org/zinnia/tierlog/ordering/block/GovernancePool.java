@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
@@ -71,6 +72,6 @@ final class GovernancePool {
     }
     return pending == null
         ? List.of()
-        : List.of(new PeerMessage.GovernanceReport(epoch.getValidators().getEngine(), pending));
+        : List.of(new OrderingMessage.GovernanceReport(epoch.getValidators().getEngine(), pending));
   }
 }

@@ -9,9 +9,10 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -29,7 +30,7 @@ final class GroupHub {
   private final int lingerMs;
   private final Deadline nextReport;
   private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
-  private final Map<Integer, PeerMessage.Status> statuses = new HashMap<>();
+  private final Map<Integer, OrderingMessage.Status> statuses = new HashMap<>();
   private final Map<Integer, Long> votedHeightsByMember = new HashMap<>();
   private List<Integer> members = List.of();
   private long forwardedHeight;
@@ -69,7 +70,7 @@ final class GroupHub {
     }
     switch (answer) {
       case PeerMessage.Agreement(EngineMessage.Vote vote) -> votes.put(member, vote);
-      case PeerMessage.Status status -> statuses.put(member, status);
+      case OrderingMessage.Status status -> statuses.put(member, status);
       default -> throw new IllegalArgumentException("neither a vote nor a status: " + answer);
     }
   }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.lane.Lane;
@@ -156,11 +157,11 @@ final class InclusionMonitor {
             lane.getIndex() == assignedLane ? nextAssignedReminder : nextUnassignedReminder)) {
       if (!verifyCommit(lane, newest)) {
         if (!commits.isEmpty()) {
-          outbox.send(leader, new PeerMessage.LaneCommit(commits.getLast().certificate()));
+          outbox.send(leader, new DisseminationMessage.LaneCommit(commits.getLast().certificate()));
         }
         return false;
       }
-      outbox.send(leader, new PeerMessage.LaneCommit(newest));
+      outbox.send(leader, new DisseminationMessage.LaneCommit(newest));
     }
     return isOverdue(sinceMs);
   }

@@ -13,9 +13,10 @@ import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.ordering.RegionCollector;
@@ -145,7 +146,7 @@ final class LeaderLink {
   }
 
   /** Sends a status to the leader itself. */
-  void sendDirectly(PeerMessage.Status status) {
+  void sendDirectly(OrderingMessage.Status status) {
     outbox.send(leader, status);
   }
 
@@ -215,7 +216,7 @@ final class LeaderLink {
   }
 
   /** A replica keeps the statuses that reach it early, for a view that it is about to lead. */
-  void onStatus(int sender, PeerMessage.Status status) {
+  void onStatus(int sender, OrderingMessage.Status status) {
     groupHub.addAnswer(sender, status);
     if (statuses.update(sender, status)) {
       onBypass(sender);
@@ -230,7 +231,7 @@ final class LeaderLink {
       return;
     }
     for (int member : hubs.onReport(sender)) {
-      PeerMessage.Status status = report.statuses().get(member);
+      OrderingMessage.Status status = report.statuses().get(member);
       // A hub must not overwrite what a member has sent directly.
       if (status != null && !hubs.isBypassing(member)) {
         statuses.update(member, status);
@@ -301,7 +302,7 @@ final class LeaderLink {
   }
 
   private PeerMessage createDirectRequest() {
-    return new PeerMessage.DirectRouteRequest(epoch.getValidators().getEngine());
+    return new OrderingMessage.DirectRouteRequest(epoch.getValidators().getEngine());
   }
 
   private void recordVote(int member, EngineMessage.Vote vote) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -87,7 +88,8 @@ final class MemberRecordPool {
         .sorted(PRIORITY)
         .limit(1)
         .<PeerMessage>map(
-            record -> new PeerMessage.MemberRecordReport(epoch.getValidators().getEngine(), record))
+            record ->
+                new OrderingMessage.MemberRecordReport(epoch.getValidators().getEngine(), record))
         .toList();
   }
 }

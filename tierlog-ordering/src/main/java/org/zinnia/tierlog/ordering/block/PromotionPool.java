@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -98,7 +99,7 @@ final class PromotionPool {
         .limit(1)
         .<PeerMessage>map(
             promotion ->
-                new PeerMessage.PromotionRequest(epoch.getValidators().getEngine(), promotion))
+                new OrderingMessage.PromotionRequest(epoch.getValidators().getEngine(), promotion))
         .toList();
   }
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -42,7 +42,7 @@ final class SeedAnnouncer {
   }
 
   /** Takes one seed in each view, which bounds the connections that a lying leader can cause. */
-  void onAnnouncement(int sender, PeerMessage.NextSeed announcement) {
+  void onAnnouncement(int sender, OrderingMessage.NextSeed announcement) {
     if (seed == null && sender == engine.getLeader()) {
       seed = announcement.seed();
     }
@@ -62,7 +62,7 @@ final class SeedAnnouncer {
         && nextAnnouncement.restartIfExpired(periodMs)) {
       outbox.multicast(
           epoch.getValidators().getMembers(),
-          new PeerMessage.NextSeed(epoch.getValidators().getEngine(), ownSeed.get()));
+          new OrderingMessage.NextSeed(epoch.getValidators().getEngine(), ownSeed.get()));
     }
   }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -77,7 +77,7 @@ final class StatusProbe {
     if (members.isEmpty() || !lane.verifyCertificate(certificate)) {
       return List.of();
     }
-    outbox.multicast(members, new PeerMessage.LaneCommit(certificate));
+    outbox.multicast(members, new DisseminationMessage.LaneCommit(certificate));
     return members;
   }
 }

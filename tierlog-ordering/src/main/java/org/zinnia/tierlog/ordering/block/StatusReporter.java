@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.LaneStatus;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -20,7 +20,7 @@ final class StatusReporter {
   private final List<Lane> lanes;
   private final ExecutedStates executedStates;
   private final Deadline nextReport;
-  private PeerMessage.@Nullable Status reported;
+  private OrderingMessage.@Nullable Status reported;
   private @Nullable View reportedView;
   private boolean isRepeatRequested;
 
@@ -68,7 +68,7 @@ final class StatusReporter {
     isRepeatRequested = false;
     reportedView = link.getView();
     reported =
-        new PeerMessage.Status(
+        new OrderingMessage.Status(
             epoch.getValidators().getEngine(),
             executedStates.getExecutedHeight(),
             executedStates.getDigestTag(executedStates.getExecutedHeight()),

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.message.LaneStatus;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.dissemination.lane.LaneChain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -33,7 +33,7 @@ final class StatusTable {
   private final ValidatorSet validators;
 
   /** By member, newest first. */
-  private final List<Deque<PeerMessage.Status>> statuses;
+  private final List<Deque<OrderingMessage.Status>> statuses;
 
   private final long[] votedHeights;
 
@@ -44,7 +44,7 @@ final class StatusTable {
     this.validators = epoch.getValidators();
     this.votedHeights = new long[epoch.getMembers().size()];
     this.statuses =
-        Stream.<Deque<PeerMessage.Status>>generate(() -> new ArrayDeque<>(0))
+        Stream.<Deque<OrderingMessage.Status>>generate(() -> new ArrayDeque<>(0))
             .limit(votedHeights.length)
             .toList();
     // The leader's own votes stay inside its engine. In an early epoch, self may be no member.
@@ -61,11 +61,11 @@ final class StatusTable {
   }
 
   /** Stores a status, and returns whether it differs from the member's previous one. */
-  boolean update(int member, PeerMessage.Status status) {
+  boolean update(int member, OrderingMessage.Status status) {
     if (!validators.contains(member) || status.equals(statuses.get(member).peekFirst())) {
       return false;
     }
-    Deque<PeerMessage.Status> latest = statuses.get(member);
+    Deque<OrderingMessage.Status> latest = statuses.get(member);
     if (latest.size() == STATUS_COUNT) {
       latest.removeLast();
     }
@@ -74,11 +74,11 @@ final class StatusTable {
   }
 
   /** Returns an equal status, which shares its lanes' instances with other recent ones. */
-  PeerMessage.Status internLanes(PeerMessage.Status status) {
+  OrderingMessage.Status internLanes(OrderingMessage.Status status) {
     if (internedLanes.size() > MAX_INTERNED_PER_LANE * status.lanes().size()) {
       internedLanes.clear();
     }
-    return new PeerMessage.Status(
+    return new OrderingMessage.Status(
         status.engine(),
         status.executedHeight(),
         status.digestTag(),
@@ -149,8 +149,8 @@ final class StatusTable {
    * any other are unknown to it.
    */
   private static ProposalRef findNewestKnown(
-      Deque<PeerMessage.Status> latest, int lane, LaneChain chain) {
-    for (PeerMessage.Status status : latest) {
+      Deque<OrderingMessage.Status> latest, int lane, LaneChain chain) {
+    for (OrderingMessage.Status status : latest) {
       ProposalRef newest = status.lanes().get(lane).newest();
       if (chain.holds(newest)) {
         return newest;
@@ -181,7 +181,7 @@ final class StatusTable {
     return sorted[sorted.length - validators.getQuorum()];
   }
 
-  private long[] mapStatuses(ToLongFunction<Deque<PeerMessage.Status>> function) {
+  private long[] mapStatuses(ToLongFunction<Deque<OrderingMessage.Status>> function) {
     return statuses.stream()
         .mapToLong(latest -> latest.isEmpty() ? 0 : function.applyAsLong(latest))
         .toArray();

@@ -14,9 +14,10 @@ import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
 import org.zinnia.tierlog.consensus.TimeoutCause;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.core.port.BlockStore;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.service.ClockMonitor;
@@ -340,7 +341,7 @@ public final class TopLayer extends TierHost {
     List<Proposal> path =
         inbox.getPath(tip).stream().filter(block -> block.getHeight() > height).toList();
     return path.subList(
-        Math.max(0, path.size() - PeerMessage.BlockResponse.MAX_BLOCKS), path.size());
+        Math.max(0, path.size() - OrderingMessage.BlockResponse.MAX_BLOCKS), path.size());
   }
 
   /** Returns a request for the committed blocks that follow this replica's. */
@@ -362,19 +363,20 @@ public final class TopLayer extends TierHost {
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
       case GroupReport report -> getLink().onReport(sender, report);
-      case PeerMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
+      case OrderingMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
           reporter.onRepeatRequest();
-      case PeerMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
-      case PeerMessage.EvidenceReport report ->
+      case OrderingMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
+      case OrderingMessage.EvidenceReport report ->
           evidencePool.onReport(sender, report.evidence(), getCheckpoint());
-      case PeerMessage.GovernanceReport report -> governancePool.onReport(sender, report.record());
-      case PeerMessage.PromotionRequest request ->
+      case OrderingMessage.GovernanceReport report ->
+          governancePool.onReport(sender, report.record());
+      case OrderingMessage.PromotionRequest request ->
           promotionPool.onRequest(sender, request.promotion(), getCheckpoint());
-      case PeerMessage.MemberRecordReport report ->
+      case OrderingMessage.MemberRecordReport report ->
           memberRecordPool.onReport(sender, report.record(), getCheckpoint());
-      case PeerMessage.NextSeed seed -> seedAnnouncer.onAnnouncement(sender, seed);
-      case PeerMessage.Status status -> getLink().onStatus(sender, status);
-      case PeerMessage.BlockResponse response -> fetcher.onResponse(sender, response);
+      case OrderingMessage.NextSeed seed -> seedAnnouncer.onAnnouncement(sender, seed);
+      case OrderingMessage.Status status -> getLink().onStatus(sender, status);
+      case OrderingMessage.BlockResponse response -> fetcher.onResponse(sender, response);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -62,7 +62,7 @@ public final class ReplyCollector {
 
   private @Nullable ReplyTally previousSaved;
 
-  private record EarlyReply(long arrivalIndex, int sender, PeerMessage.ReplyDelivery reply) {}
+  private record EarlyReply(long arrivalIndex, int sender, ReplyMessage.ReplyDelivery reply) {}
 
   public ReplyCollector(StepClock clock, Outbox outbox, ReplicaListener listener) {
     this.clock = clock;
@@ -110,7 +110,7 @@ public final class ReplyCollector {
     earlyReplies.values().removeIf(Deque::isEmpty);
   }
 
-  public void onReply(int sender, PeerMessage.ReplyDelivery reply) {
+  public void onReply(int sender, ReplyMessage.ReplyDelivery reply) {
     if (reply.height() <= committedHeight) {
       countReply(sender, reply);
     } else if (askedMembers.contains(sender)) {
@@ -150,7 +150,7 @@ public final class ReplyCollector {
     }
   }
 
-  private void countReply(int sender, PeerMessage.ReplyDelivery reply) {
+  private void countReply(int sender, ReplyMessage.ReplyDelivery reply) {
     ReplyTally tally = tallies.get(reply.height());
     SavedCheckpoint saved =
         tally == null ? null : tally.addReply(new Reply(sender, reply.signature()));
@@ -178,6 +178,6 @@ public final class ReplyCollector {
   }
 
   private void sendRequest(Collection<Integer> members) {
-    outbox.multicast(members, new PeerMessage.ReplyRequest(tallies.lastKey()));
+    outbox.multicast(members, new ReplyMessage.ReplyRequest(tallies.lastKey()));
   }
 }

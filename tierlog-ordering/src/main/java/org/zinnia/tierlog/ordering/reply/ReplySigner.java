@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -80,7 +80,7 @@ public final class ReplySigner {
     }
   }
 
-  public void onRequest(int sender, PeerMessage.ReplyRequest request) {
+  public void onRequest(int sender, ReplyMessage.ReplyRequest request) {
     leaseExpiriesMs.put(sender, clock.getNowMs() + LEASE_MS);
     // The requester has also missed the replies for the blocks that are only locked.
     durableCheckpoints.tailMap(request.height()).values().stream()
@@ -112,6 +112,6 @@ public final class ReplySigner {
         keys.selectKeys(epoch.getConfiguration())
             .replySigner()
             .sign(Reply.createMessage(epoch, checkpoint));
-    outbox.multicast(members, new PeerMessage.ReplyDelivery(checkpoint.height(), signature));
+    outbox.multicast(members, new ReplyMessage.ReplyDelivery(checkpoint.height(), signature));
   }
 }

@@ -6,6 +6,8 @@ import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -31,8 +33,8 @@ class InclusionMonitorTest {
   @Test
   void aRecordBecomesOverdueWhileAPromotionAppearsAndDisappears() {
     EngineId engine = epoch.getValidators().getEngine();
-    PeerMessage record = new PeerMessage.GovernanceReport(engine, null);
-    PeerMessage promotion = new PeerMessage.PromotionRequest(engine, null);
+    PeerMessage record = new OrderingMessage.GovernanceReport(engine, null);
+    PeerMessage promotion = new OrderingMessage.PromotionRequest(engine, null);
     long deadlineMs = epoch.getTiming().orderDeadlineMs();
 
     for (int step = 0; step <= 10; step++) {
@@ -77,7 +79,7 @@ class InclusionMonitorTest {
       QuorumCertificate forged =
           new QuorumCertificate(
               uncommitted, new AggregateSignature(signers, AggregateSignature.NONE.signature()));
-      dissemination.onMessage(forger, new PeerMessage.LaneCommit(forged), List.of());
+      dissemination.onMessage(forger, new DisseminationMessage.LaneCommit(forged), List.of());
     }
 
     dissemination.poll();

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.LaneStatus;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -45,8 +45,8 @@ class StatusTableTest {
 
   private void reportStatuses() {
     ValidatorSet validators = cluster.getEpoch().getValidators();
-    PeerMessage.Status status =
-        new PeerMessage.Status(
+    OrderingMessage.Status status =
+        new OrderingMessage.Status(
             validators.getEngine(), 0, 0, List.of(voter.lanes.getFirst().getStatus()));
     validators.getMembers().forEach(member -> table.update(member, status));
   }
@@ -57,17 +57,17 @@ class StatusTableTest {
 
   @Test
   void equalLaneStatusesShareOneInstance() {
-    Supplier<PeerMessage.Status> statuses =
+    Supplier<OrderingMessage.Status> statuses =
         () ->
-            new PeerMessage.Status(
+            new OrderingMessage.Status(
                 cluster.getEpoch().getValidators().getEngine(),
                 0,
                 0,
                 List.of(
                     new LaneStatus(new ProposalRef(1, Hash.ZERO), new ProposalRef(2, Hash.ZERO))));
 
-    PeerMessage.Status first = table.internLanes(statuses.get());
-    PeerMessage.Status second = table.internLanes(statuses.get());
+    OrderingMessage.Status first = table.internLanes(statuses.get());
+    OrderingMessage.Status second = table.internLanes(statuses.get());
 
     assertThat(second).isEqualTo(statuses.get());
     assertThat(second.lanes().getFirst()).isSameAs(first.lanes().getFirst());

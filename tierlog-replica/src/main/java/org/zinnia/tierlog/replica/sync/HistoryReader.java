@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.BasePage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockRequest;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesEnd;
 import org.zinnia.tierlog.core.message.SyncMessage.BatchesRequest;
@@ -77,7 +78,7 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
           .forEach(message -> network.send(peer, message));
       byteCount += batch.body().getLength();
     }
-    network.send(peer, new PeerMessage.BatchResponseEnd(request.engine()));
+    network.send(peer, new DisseminationMessage.BatchResponseEnd(request.engine()));
     return byteCount + (scannedCount + end - start) * RECORD_COST_BYTES;
   }
 

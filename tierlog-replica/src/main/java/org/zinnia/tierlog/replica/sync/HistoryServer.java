@@ -6,11 +6,12 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.MessageReader;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockRequest;
+import org.zinnia.tierlog.core.message.OrderingMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BatchRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockRequest;
-import org.zinnia.tierlog.core.message.PeerMessage.BlockResponse;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.Network;
@@ -136,7 +137,7 @@ public final class HistoryServer {
         peer,
         () -> reader.sendBatches(peer, request, lastHeight, unordered, answerBytes),
         // A request that waits would time out, and be answered by two peers.
-        () -> network.send(peer, new PeerMessage.BatchResponseEnd(request.engine())));
+        () -> network.send(peer, new DisseminationMessage.BatchResponseEnd(request.engine())));
   }
 
   /** A lane has one request outstanding, so its replay gets one answer for each round trip. */

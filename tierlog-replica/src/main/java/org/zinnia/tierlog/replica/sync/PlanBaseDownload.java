@@ -6,6 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.CertifiedSnapshot;
@@ -34,7 +35,7 @@ public final class PlanBaseDownload {
   public record Result(
       int source,
       CertifiedSnapshot snapshot,
-      PeerMessage.BlockResponse blocks,
+      OrderingMessage.BlockResponse blocks,
       List<SyncMessage.OrderedBatch> batches) {}
 
   private final Outbox outbox;
@@ -50,7 +51,7 @@ public final class PlanBaseDownload {
     final List<BlockDownload> downloads = new ArrayList<>();
     final List<SyncMessage.OrderedBatch> batches = new ArrayList<>();
     SyncMessage.Request request;
-    PeerMessage.@Nullable BlockResponse blocks;
+    OrderingMessage.@Nullable BlockResponse blocks;
 
     Transfer(int source, CertifiedSnapshot snapshot, Epoch epoch) {
       this.source = source;
@@ -166,7 +167,7 @@ public final class PlanBaseDownload {
       if (block.getJustify().getProposal().height() >= base.getHeight()
           || block.getBlock().checkpoint().isBoundary()) {
         current.blocks =
-            new PeerMessage.BlockResponse(block.getEngine(), blocks, answer.certificate());
+            new OrderingMessage.BlockResponse(block.getEngine(), blocks, answer.certificate());
         requestBatches(current);
         return;
       }

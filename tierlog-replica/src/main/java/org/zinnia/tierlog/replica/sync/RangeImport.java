@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.core.message.MessageReader;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.CommitReader;
@@ -100,7 +100,7 @@ final class RangeImport {
       }
     }
     checkArchive(
-        pendingBlocks.size() <= PeerMessage.BlockResponse.MAX_BLOCKS,
+        pendingBlocks.size() <= OrderingMessage.BlockResponse.MAX_BLOCKS,
         pendingBlocks.size() + " consecutive blocks have no certificate");
   }
 

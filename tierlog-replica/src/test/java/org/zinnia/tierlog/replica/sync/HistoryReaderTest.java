@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
@@ -37,7 +38,7 @@ class HistoryReaderTest {
     new HistoryReader(null, (_, message) -> sent.add(message), null)
         .sendHeldBlocks(1, genesis.statement().engine(), blocks);
 
-    PeerMessage.BlockResponse response = (PeerMessage.BlockResponse) sent.getFirst();
+    OrderingMessage.BlockResponse response = (OrderingMessage.BlockResponse) sent.getFirst();
     assertThat(response.toBytes().getLength())
         .isBetween(Limits.MAX_BATCH_BYTES, Limits.MAX_MESSAGE_BYTES);
     assertThat(blocks).endsWith(response.blocks().toArray(Proposal[]::new));

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 import org.zinnia.tierlog.consensus.ProposalTracer;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -37,7 +38,7 @@ public final class StageTracker implements ProposalTracer {
 
   /** Reports a message that the replica is about to handle. */
   public void onMessage(PeerMessage message) {
-    if (message instanceof PeerMessage.LaneCommit commit) {
+    if (message instanceof DisseminationMessage.LaneCommit commit) {
       long height = commit.certificate().getCommitted().height();
       StepKey key = new StepKey(Step.COMMIT_CERTIFIED, commit.engine(), height);
       putBounded(laneCommitTimesNs, key, laneCommitTimesNs.getOrDefault(key, eventStartNs));

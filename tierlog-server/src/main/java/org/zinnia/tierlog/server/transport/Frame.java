@@ -3,6 +3,8 @@ package org.zinnia.tierlog.server.transport;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -20,9 +22,9 @@ record Frame(Class<?> type, List<Bytes> parts, int length, boolean isPushed) {
 
   static Frame encodeMessage(PeerMessage message) {
     boolean isPushed =
-        message instanceof PeerMessage.BundleForward
-            || message instanceof PeerMessage.PushedChunk
-            || (message instanceof PeerMessage.BatchDelivery batch && !batch.pulled());
+        message instanceof MempoolMessage.BundleForward
+            || message instanceof DisseminationMessage.PushedChunk
+            || (message instanceof DisseminationMessage.BatchDelivery batch && !batch.pulled());
     return create(
         TrafficCounters.getType(message), PeerMessageCodec.encodeParts(message), isPushed);
   }

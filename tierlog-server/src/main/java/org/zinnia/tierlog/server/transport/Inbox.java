@@ -6,6 +6,7 @@ import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.PeerMessageCodec;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -127,7 +128,7 @@ final class Inbox implements InboundMemory.Holder {
           && number < epochs.getLatestEpoch().getNumber()
           && hasCertificate(epochs.getEpoch(number), certificate);
     }
-    return !(message instanceof PeerMessage.ReplyDelivery);
+    return !(message instanceof ReplyMessage.ReplyDelivery);
   }
 
   private boolean hasCertificate(Epoch epoch, Bytes certificate) {

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.View;
@@ -65,8 +66,8 @@ class DelayProbeTest implements EgressScheduler.Timer {
   private static PeerMessage createChunk(boolean isPulled) {
     Bytes bytes = Bytes.wrap(new byte[Limits.CHUNK_BYTES]);
     return isPulled
-        ? new PeerMessage.PulledChunk(TransportFixture.LANE, 0, bytes)
-        : new PeerMessage.PushedChunk(
+        ? new DisseminationMessage.PulledChunk(TransportFixture.LANE, 0, bytes)
+        : new DisseminationMessage.PushedChunk(
             TransportFixture.LANE, View.FIRST, 1, 0, bytes, Bytes.wrap(new byte[64]));
   }
 

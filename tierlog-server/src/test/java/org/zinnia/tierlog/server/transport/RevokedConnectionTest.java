@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
@@ -48,7 +50,7 @@ class RevokedConnectionTest extends TransportFixture {
     sendMessage(sender, createLaneMessage(2));
     sendMessage(
         sender,
-        new PeerMessage.ReplyDelivery(1, Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])));
+        new ReplyMessage.ReplyDelivery(1, Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])));
     sendMessage(sender, ofEndedEpoch);
 
     replaceKeys(receiver.epochs);
@@ -62,7 +64,7 @@ class RevokedConnectionTest extends TransportFixture {
   }
 
   private PeerMessage createLaneMessage(long epoch) {
-    return new PeerMessage.RelayPause(new EngineId(epoch, 0), true);
+    return new DisseminationMessage.RelayPause(new EngineId(epoch, 0), true);
   }
 
   private void replaceKeys(EpochChain epochs) throws IOException {

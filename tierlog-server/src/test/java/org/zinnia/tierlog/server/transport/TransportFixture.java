@@ -9,8 +9,9 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.BundleForward;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.message.TrafficClass;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -107,7 +108,7 @@ abstract class TransportFixture {
   }
 
   static PeerMessage createControlMessage(long number) {
-    return new PeerMessage.ReplyRequest(number);
+    return new ReplyMessage.ReplyRequest(number);
   }
 
   PeerMessage createBulkMessage(long number, int payloadBytes) throws IOException {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -62,7 +63,7 @@ final class BatchCache {
       return orderedFrames.computeIfAbsent(
           ordered.proposal().getRef(), _ -> createOrderedFrame(message, reader));
     }
-    if (!(message instanceof PeerMessage.BatchDelivery batch)) {
+    if (!(message instanceof DisseminationMessage.BatchDelivery batch)) {
       return Frame.create(message, reader);
     }
     FrameKey key = new FrameKey(batch.proposal().getRef(), batch.pulled());

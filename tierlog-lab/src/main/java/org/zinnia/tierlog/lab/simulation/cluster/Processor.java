@@ -1,7 +1,7 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
 
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
-import org.zinnia.tierlog.core.message.PeerMessage;
 
 /**
  * The four cores of a machine, as a limit on the bytes that it sends and receives together. Its
@@ -77,7 +77,7 @@ public final class Processor {
   }
 
   void receiveMessage(int connection, int byteCount, InboundMessage message, Runnable onReceived) {
-    if (message.getMessage() instanceof PeerMessage.BatchDelivery batch) {
+    if (message.getMessage() instanceof DisseminationMessage.BatchDelivery batch) {
       usage.addCount(Usage.Counter.RECEIVED_BYTES, batch.body().getLength());
       usage.addCount(Usage.Counter.PULLED_BYTES, batch.pulled() ? batch.body().getLength() : 0);
     } else if (!message.getBundles().isEmpty()) {

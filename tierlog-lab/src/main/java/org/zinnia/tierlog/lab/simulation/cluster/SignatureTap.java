@@ -7,9 +7,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
+import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupBroadcast;
-import org.zinnia.tierlog.core.message.PeerMessage.GroupReport;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Statement;
@@ -47,7 +48,7 @@ final class SignatureTap implements Observer {
       case GroupReport report when report.votes().containsKey(machine.getMember()) ->
           observer.onSignatureSent(
               machine, Objects.requireNonNull(report.votes().get(machine.getMember())).statement());
-      case PeerMessage.BatchDelivery delivery when !delivery.pulled() ->
+      case DisseminationMessage.BatchDelivery delivery when !delivery.pulled() ->
           inspectProposal(machine, delivery.proposal(), delivery.viewCertificate());
       default -> {}
     }

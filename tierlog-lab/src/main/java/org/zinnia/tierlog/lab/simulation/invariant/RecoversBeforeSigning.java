@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
+import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
 import org.zinnia.tierlog.core.port.ReplicaStore;
@@ -102,12 +103,12 @@ public final class RecoversBeforeSigning implements Invariant {
           getIncarnation(machine).nonces().add(query.nonce());
       case PeerMessage.Agreement(EngineMessage.NonceRequest request) when !request.forwarded() ->
           getIncarnation(machine).nonces().add(request.nonce());
-      case PeerMessage.MemberRecordReport(
+      case OrderingMessage.MemberRecordReport(
               _,
               MemberRecord(int member, _, SiteSwitch(Nonce nonce), _, _))
           when member == machine.getMember() ->
           recordPromotionRequest(machine, nonce);
-      case PeerMessage.PromotionRequest request ->
+      case OrderingMessage.PromotionRequest request ->
           recordPromotionRequest(machine, request.promotion().nonce());
       case PeerMessage.Agreement(EngineMessage.RollCallAnswer answer) ->
           recordAnswer(machine, answer.getEngine());

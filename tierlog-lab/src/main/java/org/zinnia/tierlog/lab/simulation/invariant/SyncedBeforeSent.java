@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.lab.simulation.cluster.DiskLoss;
@@ -180,7 +181,7 @@ public final class SyncedBeforeSent implements Invariant {
 
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-    if (message instanceof PeerMessage.ReplyDelivery reply
+    if (message instanceof ReplyMessage.ReplyDelivery reply
         && reply.height()
             > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
       throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
