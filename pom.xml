@@ -6,7 +6,7 @@
 
   <groupId>org.zinnia.tierlog</groupId>
   <artifactId>tierlog-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A Byzantine fault tolerant ordered log.</description>
 

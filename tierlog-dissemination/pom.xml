@@ -7,7 +7,7 @@
   <parent>
     <groupId>org.zinnia.tierlog</groupId>
     <artifactId>tierlog-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>tierlog-dissemination</artifactId>

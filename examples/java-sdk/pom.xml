@@ -18,7 +18,7 @@
     <dependency>
       <groupId>org.zinnia.tierlog</groupId>
       <artifactId>tierlog-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 

@@ -14,7 +14,7 @@
     <!-- Equal sources give an equal jar, so that each member can check the hash that it signs. -->
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <maven.compiler.release>25</maven.compiler.release>
-    <tierlog.version>0.5.0</tierlog.version>
+    <tierlog.version>0.6.0</tierlog.version>
   </properties>
 
   <repositories>

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
 # Founds a cluster with release 0.2.0 in the working directory, and follows the staged upgrades to
-# releases 0.3.0 and 0.4.0 and to the new build. That must read the data of each release, give their
+# releases 0.3.0 to 0.5.0 and to the new build. That must read the data of each release, give their
 # answers and replay their gateways' payments. Usage: upgrade-releases.sh CHECKOUT NEW_BUILD
 set -euxo pipefail
 
 readonly CHECKOUT=$1 NEW_BUILD=$2
-declare -Ar RELEASE_COMMITS=([0.2.0]=fff5327 [0.3.0]=2df30fc [0.4.0]=45cf79e3)
+declare -Ar RELEASE_COMMITS=([0.2.0]=fff5327 [0.3.0]=2df30fc [0.4.0]=45cf79e3 [0.5.0]=829740ec)
 # Concurrent builds on one machine use different addresses.
 readonly HOST=127.96.$((RANDOM % 256)).$((1 + RANDOM % 254))
 readonly GATEWAY=$HOST:29530
@@ -154,7 +154,7 @@ upgrade_replicas() {
   for member in 0 1 2 3; do fetch_url "$HOST:2952$member/readyz"; done
 }
 
-for release in 0.3.0 0.4.0; do
+for release in 0.3.0 0.4.0 0.5.0; do
   build_release $release &>build-$release.log &
   pids[build-$release]=$!
 done
@@ -214,7 +214,14 @@ stop_process TERM gateway
 start_gateway
 write_release_data 0.4.0
 
-upgrade_replicas 5 "$NEW_BUILD"
+wait_for_build 0.5.0
+upgrade_replicas 5 "$PWD/0.5.0"
+tierlog=$PWD/0.5.0/tierlog
+stop_process TERM gateway
+start_gateway
+write_release_data 0.5.0
+
+upgrade_replicas 6 "$NEW_BUILD"
 tierlog=$NEW_BUILD/bin/tierlog
 stop_process TERM gateway
 start_gateway
@@ -235,4 +242,4 @@ start_replicas 0 1 2 3
 start_gateway
 run_client 1 submit --from 1:0 --to 2:0 --amount 6 --wait-outcome
 check_gateway_retries "${!RELEASE_COMMITS[@]}" new
-for release in 0.3.0 0.4.0; do print_answers $release 0 | diff answers-$release -; done
+for release in 0.3.0 0.4.0 0.5.0; do print_answers $release 0 | diff answers-$release -; done

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Builds releases 0.2.0 to 0.4.0 from the repository's history, and upgrades a running cluster and
+ * Builds releases 0.2.0 to 0.5.0 from the repository's history, and upgrades a running cluster and
  * its gateway through each to this build.
  */
 class ReleasedUpgradeTest {

@@ -100,7 +100,7 @@ public final class ProtocolVersion {
   public static final int RECORD_INTERVAL_BLOCKS = 5;
 
   /** The highest version that this build runs, and that of a cluster that it founds. */
-  public static final int LATEST = 5;
+  public static final int LATEST = 6;
 
   private ProtocolVersion() {}
 }
