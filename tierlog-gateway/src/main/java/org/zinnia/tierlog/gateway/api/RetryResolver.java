@@ -140,7 +140,10 @@ final class RetryResolver {
       return new StatusReport.Rejected(entry.index(), rejection.reasonCode());
     }
     Payment saved = parsed.map(GatewayRecord::payment).orElse(null);
-    if (parsed.map(GatewayRecord::findKey).filter(key -> key.equals(transaction.key())).isEmpty()) {
+    if (parsed
+        .map(GatewayRecord::findKey)
+        .filter(key -> key.equalsIgnoreCase(transaction.key()))
+        .isEmpty()) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "index "

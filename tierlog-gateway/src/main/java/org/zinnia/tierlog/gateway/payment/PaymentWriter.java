@@ -208,7 +208,7 @@ public final class PaymentWriter {
         payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList();
     List<String> keys = new ArrayList<>();
     for (EncodedPayment payment : encoded) {
-      keys.add(payment.key());
+      keys.addAll(KeySpellings.listSpellings(payment.key()));
       if (payment.rejectionKey() != null) {
         keys.add(payment.rejectionKey());
       }
@@ -242,7 +242,9 @@ public final class PaymentWriter {
   /** Returns empty for an unknown key. The future is incomplete while the payment is pending. */
   public Optional<CompletableFuture<SavedPayment>> findPayment(String key) {
     checkRunning();
-    return findPaymentIn(key, readTable(() -> table.findPayments(List.of(key))), saved -> saved);
+    Map<String, SavedPayment> tableRows =
+        readTable(() -> table.findPayments(KeySpellings.listSpellings(key)));
+    return findPaymentIn(selectSpelling(key, tableRows), tableRows, saved -> saved);
   }
 
   /** Orders the digest of a checkpoint. */
@@ -389,6 +391,16 @@ public final class PaymentWriter {
     }
   }
 
+  /** Returns the spelling of {@code key} that is pending or stored, or else {@code key}. */
+  private String selectSpelling(String key, Map<String, SavedPayment> tableRows) {
+    for (String spelling : KeySpellings.listSpellings(key)) {
+      if (pendingPayments.containsKey(spelling) || tableRows.containsKey(spelling)) {
+        return spelling;
+      }
+    }
+    return key;
+  }
+
   private <T> Optional<CompletableFuture<T>> findPaymentIn(
       String key, Map<String, SavedPayment> tableRows, Function<SavedPayment, T> toResult) {
     return pendingPayments.containsKey(key)
@@ -404,11 +416,12 @@ public final class PaymentWriter {
       Map<String, SavedPayment> tableRows,
       long nowMs) {
     String key = payment.key();
+    String storedKey = selectSpelling(key, tableRows);
     // A conflict also waits for the earlier payment, which a crash could still discard.
     Function<SavedPayment, SubmitResult> toResult =
-        createRetryCheck(key, payment.digest(), keyed, tableRows);
+        createRetryCheck(key, storedKey, payment.digest(), keyed, tableRows);
     // A rejection forbids only later payments, so it does not exclude one in the gap.
-    return findPaymentIn(key, tableRows, toResult)
+    return findPaymentIn(storedKey, tableRows, toResult)
         .or(
             () ->
                 Optional.ofNullable(payment.rejectionKey())
@@ -427,9 +440,13 @@ public final class PaymentWriter {
 
   /** The result holds only digests, since an abandoned retry may wait for as long as a stall. */
   private Function<SavedPayment, SubmitResult> createRetryCheck(
-      String key, Bytes digest, KeyedRecord keyed, Map<String, SavedPayment> tableRows) {
-    SavedPayment stored = tableRows.get(key);
-    PendingPayment pending = pendingPayments.get(key);
+      String key,
+      String storedKey,
+      Bytes digest,
+      KeyedRecord keyed,
+      Map<String, SavedPayment> tableRows) {
+    SavedPayment stored = tableRows.get(storedKey);
+    PendingPayment pending = pendingPayments.get(storedKey);
     boolean hasOtherDigest =
         (stored != null && !stored.digest().equals(digest))
             || (pending != null && !pending.payment().digest().equals(digest));
