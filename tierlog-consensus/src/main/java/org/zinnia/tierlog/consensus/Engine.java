@@ -6,15 +6,10 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
-import org.zinnia.tierlog.consensus.message.EngineMessage.NonceRequest;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
-import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryAnswer;
-import org.zinnia.tierlog.consensus.message.EngineMessage.RecoveryQuery;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Report;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Resignation;
-import org.zinnia.tierlog.consensus.message.EngineMessage.RollCall;
-import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallAnswer;
-import org.zinnia.tierlog.consensus.message.EngineMessage.RollCallResult;
+import org.zinnia.tierlog.consensus.message.EngineMessage.RestartMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.RoundStart;
 import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
@@ -24,11 +19,9 @@ import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
 import org.zinnia.tierlog.protocol.Checks;
-import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
@@ -36,7 +29,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * One validator of one lane, or of tier 2, for one epoch. It verifies certificates, follows them to
- * the highest view, and routes messages to its roles.
+ * the highest view, and routes messages to its parts: the {@link Voter} and {@link Proposer} of the
+ * view, {@link LeaderChange}, {@link RestartProtocol} and {@link PlanFollower}.
  *
  * <p>The host owns the {@link Chain}. It adds the proposals that {@link #acceptProposal} accepts,
  * fetches {@link #getMissingProposal}, reports each committed proposal in order, and polls after
@@ -50,35 +44,19 @@ public final class Engine {
   private final StepClock clock;
   private final Peers peers;
   private final SafetyRules safety;
-  private final Pacemaker pacemaker;
-  private final ViewTimer timer;
-  private final PauseDetector pauseDetector;
+  private final HighestCertificates certificates;
   private final Recovery recovery;
-  private final RollCallAggregator rollCallAggregator;
-  private final RollCallResponder rollCallResponder;
   private final NoncePool nonces;
-  private final Candidacy candidacy;
-  private final LeaderTransfer transfer;
-  private final LeaderChangeHistory deposition;
-
-  /**
-   * Whether this incarnation has voted before, so that a leader that is down is not just starting.
-   */
-  private final boolean followsEarlierEpoch;
+  private final RestartProtocol restart;
+  private final PlanFollower plans;
+  private final LeaderChange leaderChange;
 
   /** Limits the signatures and syncs that a candidate can cause by repeating its claim. */
   private final Deadline nextRepeatedAnswer;
 
-  private final Deadline nextKeepalive;
-
-  private boolean wasLate;
-  private QuorumCertificate highest;
-  private @Nullable QuorumCertificate highestCommit;
   private Voter voter;
-  private LeaderStepDown stepDown;
   private @Nullable ViewClaim claim;
   private @Nullable Proposer proposer;
-  private @Nullable TermChange termChange;
 
   /**
    * Creates a validator from its stored state.
@@ -100,35 +78,18 @@ public final class Engine {
     this.nextRepeatedAnswer = new Deadline(clock);
     this.peers = new Peers(config, host, clock);
     this.safety = new SafetyRules(config, chain, host, state);
-    this.nextKeepalive = new Deadline(clock);
-    this.timer = new ViewTimer(config, clock);
-    // Validators pass a boundary within about two round trips of each other.
-    timer.deferFirstCommit(2L * config.roundTripMs());
-    timer.deferFirstMessage(config.roundTripMs());
-    this.pacemaker = new Pacemaker(config, safety, peers, clock, timer::onNewRound);
-    this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
+    this.certificates = new HighestCertificates(validators, safety);
+    EngineContext context =
+        new EngineContext(config, chain, host, clock, peers, safety, certificates);
     this.recovery = new Recovery(config, host, peers, safety, clock, stage);
-    this.rollCallAggregator = new RollCallAggregator(config, peers, clock);
-    this.rollCallResponder = new RollCallResponder(config, peers, safety, clock);
-    if (stage == RecoveryStage.NONCE_COMMITTED) {
-      // The previous epoch's boundary has just committed.
-      rollCallResponder.onFreshCommit();
-    }
     this.nonces = new NoncePool(config, peers, clock);
-    this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
-    this.transfer = new LeaderTransfer(config, safety, peers, clock);
-    this.deposition = new LeaderChangeHistory(config.baseTimeoutMs(), clock);
-    this.followsEarlierEpoch = !stage.isStarting();
-    this.highest = state.lock();
+    this.restart = new RestartProtocol(context, recovery, nonces, stage);
+    this.plans = new PlanFollower(context, recovery);
+    this.leaderChange = new LeaderChange(context, recovery, nonces, plans, stage);
     this.voter = createVoter(state.view());
-    this.stepDown = new LeaderStepDown(config, peers, clock, state.view());
-    if (stage.isStarting() && !isFirstViewUnused()) {
-      timer.onRestart();
-    }
     // The lock may be the only copy of a commit certificate after a restart of all validators.
-    peers.send(
-        config.self(),
-        new Report(new Progress(highest, highest.isCommit() ? highest : null, null)));
+    QuorumCertificate lock = state.lock();
+    peers.send(config.self(), new Report(new Progress(lock, lock.isCommit() ? lock : null, null)));
   }
 
   public EngineConfig getConfig() {
@@ -141,7 +102,7 @@ public final class Engine {
 
   /** Returns the term of the current round, which may have no view yet. */
   public long getTerm() {
-    return new View(pacemaker.getRound(), 0).getTerm();
+    return new View(leaderChange.getRound(), 0).getTerm();
   }
 
   public int getLeader() {
@@ -160,7 +121,7 @@ public final class Engine {
 
   /** Returns whether a quorum has recently found this validator too slow as its leader. */
   public boolean isRecentlyDeposed() {
-    return deposition.isRecentlyDeposed();
+    return leaderChange.isRecentlyDeposed();
   }
 
   public RecoveryStage getRecoveryStage() {
@@ -168,16 +129,18 @@ public final class Engine {
   }
 
   public QuorumCertificate getHighestCertificate() {
-    return highest;
+    return certificates.getHighest();
   }
 
   public @Nullable QuorumCertificate getHighestCommit() {
-    return highestCommit;
+    return certificates.getHighestCommit();
   }
 
   /** Returns a proposal that the engine needs the host to hold, or null. */
   public @Nullable ProposalRef getMissingProposal() {
-    ProposalRef needed = proposer != null ? proposer.getTip() : highest.getProposal();
+    QuorumCertificate highestCommit = getHighestCommit();
+    ProposalRef needed =
+        proposer != null ? proposer.getTip() : getHighestCertificate().getProposal();
     if (highestCommit != null && !chain.hasReached(highestCommit.getCommitted())) {
       return highestCommit.getCommitted();
     }
@@ -195,12 +158,12 @@ public final class Engine {
   public List<Integer> listLiveHolders() {
     TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
     if (timeoutVotes == null
-        || timeoutVotes.getNextRound() <= highest.getView().round()
+        || timeoutVotes.getNextRound() <= getHighestCertificate().getView().round()
         || voter.getNewestPending() != null) {
       return List.of();
     }
     return validators.getMembers().stream()
-        .filter(member -> validators.hasSigned(member, highest))
+        .filter(member -> validators.hasSigned(member, getHighestCertificate()))
         .filter(member -> validators.hasSigned(member, timeoutVotes))
         .toList();
   }
@@ -210,38 +173,25 @@ public final class Engine {
     if (!peers.isAccepted(sender)) {
       return;
     }
+    if (message instanceof Report) {
+      leaderChange.onReport(sender);
+    }
+    if (message instanceof EngineMessage.WithProgress carrier) {
+      onProgress(sender, carrier.progress());
+    }
     switch (message) {
       case Propose _ -> throw new IllegalArgumentException("a proposal goes to acceptProposal");
       case Vote vote -> onVote(sender, vote, false);
       case Heartbeat heartbeat -> onHeartbeat(sender, heartbeat);
-      case Keepalive keepalive -> onKeepalive(sender, keepalive);
-      case TimeoutVote timeoutVote -> onTimeoutVote(sender, timeoutVote);
-      case RoundStart start -> {
-        onProgress(sender, start.progress());
-        peers.send(sender, new Report(getProgress()));
-      }
-      case Report report -> {
-        pacemaker.onAnswer(sender);
-        onProgress(sender, report.progress());
-      }
       case NewView newView -> onNewView(sender, newView);
       case ViewAnswer answer -> onViewAnswer(sender, answer);
-      case ViewConflict conflict -> stepDown.onConflict(conflict);
-      case Resignation resignation ->
-          stepDown.onResignation(sender, resignation, pacemaker.getRound());
-      case EngineMessage.LostQuorumVote vote -> recovery.onLostQuorumVote(sender, vote);
-      case NonceRequest request -> nonces.onRequest(sender, request);
-      case RecoveryQuery query -> onRecoveryQuery(sender, query);
-      case RollCall call -> onRollCall(sender, call);
-      case RollCallAnswer answer -> rollCallAggregator.onAnswer(sender, answer);
-      case RollCallResult result -> {
-        onProgress(sender, result.progress());
-        recovery.onRollCallResult(sender, result);
-      }
-      case RecoveryAnswer answer -> {
-        onProgress(sender, answer.progress());
-        recovery.onAnswer(sender, answer);
-      }
+      case Keepalive keepalive -> leaderChange.onKeepalive(sender, keepalive);
+      case TimeoutVote timeoutVote -> leaderChange.onTimeoutVote(sender, timeoutVote);
+      case RoundStart _ -> leaderChange.sendReport(sender);
+      case Report _ -> {}
+      case ViewConflict conflict -> leaderChange.onConflict(conflict);
+      case Resignation resignation -> leaderChange.onResignation(sender, resignation);
+      case RestartMessage other -> restart.onMessage(sender, other, leaderChange.getRound());
     }
   }
 
@@ -254,8 +204,8 @@ public final class Engine {
     return new RecoveryReport(
         host.getProcessNonce(),
         host.isDiskTrusted(),
-        highest,
-        chain.hasReached(highest.getProposal()));
+        getHighestCertificate(),
+        chain.hasReached(getHighestCertificate().getProposal()));
   }
 
   /**
@@ -263,40 +213,19 @@ public final class Engine {
    * the lost safety state only if it names this incarnation.
    */
   public void onRecoveryPlan(RecoveryPlan plan) {
-    if (termChange == null || termChange.getRound() < View.createFirst(plan.term()).round()) {
-      termChange = new TermChange(config, safety, peers, clock, plan);
-    }
-    if (isGivenUp(highest)) {
-      highest = plan.certificate();
-    }
-    termChange.onKeptCertificate(highest);
-    if (highestCommit != null && isGivenUp(highestCommit)) {
-      highestCommit = null;
-    }
-    if (plan.containsNonce(host.getProcessNonce()) && validators.contains(config.self())) {
-      if (plan.engine().equals(validators.getEngine())) {
-        onVerifiedCertificate(plan.certificate());
-      }
-      // That includes the next epoch if the plan's block ends its own.
-      if (validators.getGenesisCertificate().getProposal().height() <= plan.getHeight()) {
-        recovery.assumeCertificate(highest);
-      }
-    }
-    recovery.restrictAssumption(plan.term());
+    plans.onPlan(plan, this::onVerifiedCertificate);
   }
 
   /** Reports that the previous epoch has ended in a view of the plan's term, after its delay. */
   public void skipTermDelay() {
-    if (termChange != null) {
-      termChange.skipDelay();
-    }
+    plans.skipTermDelay();
   }
 
   /**
    * Returns whether the recovery plan that this validator follows has given up {@code certificate}.
    */
   public boolean isGivenUp(QuorumCertificate certificate) {
-    return termChange != null && termChange.isGivenUp(certificate);
+    return plans.isGivenUp(certificate);
   }
 
   /** Handles a vote that another replica attributes to {@code member}. */
@@ -316,8 +245,9 @@ public final class Engine {
           case Propose(Proposal proposal, _) when proposal.getView().equals(getView()) ->
               author == getLeader() && voter.isNew(proposal);
           case Propose(Proposal proposal, _) ->
-              proposal.getView().isAbove(getView()) && isUsable(proposal.getView());
-          case Heartbeat(QuorumCertificate certificate) -> certificate.isAbove(highest);
+              proposal.getView().isAbove(getView()) && certificates.isUsable(proposal.getView());
+          case Heartbeat(QuorumCertificate certificate) ->
+              certificate.isAbove(getHighestCertificate());
           default -> false;
         };
   }
@@ -334,7 +264,7 @@ public final class Engine {
       return false;
     }
     if (getView().isAbove(proposal.getView())) {
-      answerLowerLeader(sender, proposal.getView());
+      leaderChange.onLowerLeader(sender, proposal.getView());
       return false;
     }
     if (depth < 1 || depth > EngineConfig.PIPELINE_DEPTH || !SafetyRules.isAnchored(message)) {
@@ -369,7 +299,7 @@ public final class Engine {
     noteLeaderAlive();
     if (config.usesHubs()) {
       // Blocks do not queue behind batches, and a keepalive would address every validator.
-      nextKeepalive.restart(config.getKeepaliveIntervalMs());
+      leaderChange.onLeaderBroadcast();
     }
     nonces.onProposed(proposal);
     voter.addProposal(message);
@@ -381,9 +311,7 @@ public final class Engine {
    * process ends. If the leader is alive, its next commit restarts the timer.
    */
   public void onConnectionLost(int member) {
-    if (member == getLeader()) {
-      timer.onConnectionLost();
-    }
+    leaderChange.onConnectionLost(member);
   }
 
   /**
@@ -392,7 +320,7 @@ public final class Engine {
   public boolean verifyCertificate(int sender, QuorumCertificate certificate) {
     boolean isValid =
         peers.isAccepted(sender)
-            && isUsable(certificate.getView())
+            && certificates.isUsable(certificate.getView())
             && !isGivenUp(certificate)
             && peers.verify(sender, certificate);
     if (isValid) {
@@ -403,34 +331,26 @@ public final class Engine {
 
   /** Follows a certificate of this engine that is known to be valid. */
   public void onVerifiedCertificate(QuorumCertificate certificate) {
-    if (!isUsable(certificate.getView()) || isGivenUp(certificate)) {
+    if (!certificates.isUsable(certificate.getView()) || isGivenUp(certificate)) {
       return;
     }
     peers.addVerified(certificate);
     // The check may raise the stored view, so the roles must have entered that view before it.
     enterView(certificate.getView());
     recovery.checkForRollback(certificate);
-    if (certificate.isAbove(highest)) {
-      if (certificate.getView().round() > highest.getView().round()) {
+    if (certificate.isAbove(getHighestCertificate())) {
+      if (certificate.getView().round() > getHighestCertificate().getView().round()) {
         recordProgress(certificate.getView());
       }
-      highest = certificate;
-      if (termChange != null) {
-        termChange.onKeptCertificate(certificate);
-      }
+      certificates.setHighest(certificate);
+      plans.onKeptCertificate(certificate);
       clock.requestPoll();
     }
-    if (isNewCommit(certificate)) {
-      highestCommit = certificate;
-      if (proposer != null) {
-        deposition.onLedCommit();
-      }
+    if (certificates.isNewCommit(certificate)) {
+      certificates.setHighestCommit(certificate);
       recordProgress(certificate.getView());
-      transfer.onCommit(certificate);
-      recovery.onNewCommit();
-      if (recovery.getStage() == RecoveryStage.NONCE_COMMITTED) {
-        rollCallResponder.onFreshCommit();
-      }
+      leaderChange.onNewCommit(certificate, proposer != null);
+      restart.onNewCommit();
       host.onCommit(certificate);
       clock.requestPoll();
     }
@@ -440,11 +360,7 @@ public final class Engine {
    * Reports the next committed proposal. The engine has already seen a certificate that covers it.
    */
   public void onCommitted(Proposal proposal) {
-    nonces.onCommitted(proposal);
-    rollCallAggregator.onCommitted(proposal);
-    if (highestCommit != null && getCommittedHeight() >= proposal.getHeight()) {
-      recovery.onCommitted(proposal, highestCommit);
-    }
+    restart.onCommitted(proposal);
   }
 
   /** Does everything that the current state and time allow. */
@@ -458,79 +374,20 @@ public final class Engine {
         onMessage(config.self(), message);
       }
     }
-    recovery.poll(
-        getLeader(),
-        this::getProgress,
-        highestCommit == null || chain.hasReached(highestCommit.getCommitted()));
-    rollCallAggregator.poll(rollCallResponder::isStalled, this::getProgress);
-    rollCallResponder.poll(this::getProgress);
-    if (termChange != null
-        && termChange.getRound() >= pacemaker.getRound()
-        && recovery.isStalled()) {
-      termChange.poll(getProgress());
-    }
-    voter.poll(this::getProgress, highest);
-    boolean wasPaused = pauseDetector.pollRecentPause();
-    if (recovery.mayLead()) {
-      pollLeadership(!wasPaused && !host.isDiskHung());
-    }
-    boolean canLead =
-        (proposer != null ? !proposer.isUplinkSlow() : claim != null || isFirstViewUnused())
-            && !host.isDiskHung();
-    stepDown.poll(pacemaker.getRound(), canLead);
-    if (canLead && getLeader() == config.self()) {
-      pollKeepalive();
-    }
-    TimeoutCause timeoutCause = pollTimeout();
-    if (!wasPaused && recovery.maySendTimeoutVote()) {
-      if (pacemaker.poll(timeoutCause != null, this::getProgress) && timeoutCause != null) {
-        host.onTimeoutVoteSent(pacemaker.getRound(), timeoutCause);
-      }
-      if (timeoutCause == null && recovery.isRecovered()) {
-        transfer.poll(this::getProgress);
-      }
-    }
+    restart.poll(getLeader());
+    plans.poll(leaderChange.getRound());
+    voter.poll(certificates::getProgress, getHighestCertificate());
+    pollLeadership();
+    leaderChange.poll(
+        proposer != null
+            ? !proposer.isUplinkSlow()
+            : claim != null || certificates.isFirstViewUnused());
     checkInvariants();
-  }
-
-  /** Only the leader can tell for how long its proposals have been queueing on its own link. */
-  private void pollKeepalive() {
-    boolean isLate =
-        timer.isCertificateLate(highest.getProposal().height()) && !host.isSustainingLoad();
-    if (nextKeepalive.hasExpired() || isLate != wasLate) {
-      wasLate = isLate;
-      nextKeepalive.restart(config.getKeepaliveIntervalMs());
-      peers.broadcast(new Keepalive(validators.getEngine(), getView(), isLate));
-    }
-  }
-
-  /** Returns why this validator has given up on the current round, or null if it has not. */
-  private @Nullable TimeoutCause pollTimeout() {
-    if (!followsEarlierEpoch && recovery.isStarting()) {
-      // Validators that have started together cannot vote yet, and a first leader may start later.
-      if (recovery.getStage() != RecoveryStage.NONCE_COMMITTED) {
-        timer.deferFirstCommit(0);
-      }
-      if (isFirstViewUnused()) {
-        timer.deferFirstMessage(0);
-      }
-    }
-    boolean isWorkOverdue = nonces.pollWatch(getLeader()) || host.isLeaderCensoring();
-    boolean isLate = timer.pollLateness(isWorkOverdue, host.getMedianSyncMs());
-    boolean isSilent = timer.pollSilence();
-    if ((isSilent || host.hasMisbehaved(getLeader()))
-        && getView().round() == pacemaker.getRound()) {
-      return isSilent ? TimeoutCause.SILENCE : TimeoutCause.MISBEHAVIOR;
-    }
-    if (isLate && (isWorkOverdue || !host.isBodyArriving())) {
-      return isWorkOverdue ? TimeoutCause.OVERDUE_WORK : TimeoutCause.LATE_COMMIT;
-    }
-    return stepDown.hasLeaderResigned(pacemaker.getRound()) ? TimeoutCause.RESIGNATION : null;
   }
 
   private void checkInvariants() {
     View view = getView();
-    Checks.checkState(view.round() <= pacemaker.getRound(), "view %s is above the round", view);
+    Checks.checkState(view.round() <= leaderChange.getRound(), "view %s is above the round", view);
     Checks.checkState(
         getLeader() == validators.getLeader(view), "the voter does not follow view %s", view);
     Checks.checkState(
@@ -542,59 +399,38 @@ public final class Engine {
   }
 
   private void recordProgress(View view) {
-    if (view.round() == pacemaker.getRound()) {
-      timer.onProgress(getCommittedHeight());
-      pacemaker.onProgress();
-      // A certificate of a block that a hub has withheld shows that the leader is alive.
-      if (config.usesHubs() && !voter.hasAccepted(highest.getProposal().height())) {
-        timer.onLeaderMessage();
-      }
+    // A certificate of a block that a hub has withheld shows that the leader is alive.
+    if (leaderChange.recordProgress(view)
+        && config.usesHubs()
+        && !voter.hasAccepted(getHighestCertificate().getProposal().height())) {
+      leaderChange.onLeaderMessage();
     }
   }
 
   private Voter createVoter(View view) {
     return new Voter(
-        chain, host, peers, safety, recovery, this::timeCommit, validators.getLeader(view));
+        chain, host, peers, safety, recovery, leaderChange::onVoteSent, validators.getLeader(view));
   }
 
-  /** A vote leaves after its sync, by which time its view may have ended or its commit arrived. */
-  private void timeCommit(VoteStatement vote) {
-    if (vote.view().equals(getView()) && vote.proposal().height() > getCommittedHeight()) {
-      timer.onVote(vote.proposal().height());
+  private void pollLeadership() {
+    View dueView = leaderChange.pollClaim();
+    if (!recovery.mayLead()) {
+      return;
     }
-  }
-
-  private void pollLeadership(boolean mayClaim) {
-    if (proposer == null && getLeader() == config.self() && isFirstViewUnused()) {
-      proposer = new Proposer(config, chain, host, peers, nonces, clock, highest, null);
+    if (proposer == null && getLeader() == config.self() && certificates.isFirstViewUnused()) {
+      proposer =
+          new Proposer(config, chain, host, peers, nonces, clock, getHighestCertificate(), null);
     }
-    if (mayClaim) {
-      tryClaimView();
+    TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
+    if (dueView != null && timeoutVotes != null) {
+      enterView(dueView);
+      claim = new ViewClaim(config, peers, clock, dueView, timeoutVotes);
     }
     if (claim != null) {
-      claim.poll(highest);
+      claim.poll(getHighestCertificate());
     }
     if (proposer != null) {
       proposer.poll();
-    }
-  }
-
-  private boolean isFirstViewUnused() {
-    QuorumCertificate genesis = validators.getGenesisCertificate();
-    return getView().equals(genesis.getView())
-        && highest.equals(genesis)
-        && safety.getState().lastVoted().equals(genesis.statement());
-  }
-
-  private void tryClaimView() {
-    TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
-    if (timeoutVotes == null) {
-      return;
-    }
-    View view = candidacy.findDueView(timeoutVotes, getView(), highest.getView());
-    if (view != null) {
-      enterView(view);
-      claim = new ViewClaim(config, peers, clock, view, timeoutVotes);
     }
   }
 
@@ -609,115 +445,48 @@ public final class Engine {
   private void onHeartbeat(int sender, Heartbeat heartbeat) {
     observeCertificate(sender, heartbeat.highest());
     if (getView().isAbove(heartbeat.highest().getView())) {
-      answerLowerLeader(sender, heartbeat.highest().getView());
+      leaderChange.onLowerLeader(sender, heartbeat.highest().getView());
     } else if (sender == getLeader()) {
       voter.onAnnouncement(heartbeat.highest().getProposal().height());
-      nextKeepalive.restart(config.getKeepaliveIntervalMs());
+      leaderChange.onLeaderBroadcast();
       noteLeaderAlive();
     }
     // A collector's certificate may have other signers than the leader's.
     if (config.usesCommitVotes()
-        && heartbeat.highest().statement().equals(highest.statement())
-        && highest.getProposal().height() > getCommittedHeight()) {
-      voter.sendCommitVote(highest);
+        && heartbeat.highest().statement().equals(getHighestCertificate().statement())
+        && getHighestCertificate().getProposal().height() > certificates.getCommittedHeight()) {
+      voter.sendCommitVote(getHighestCertificate());
     }
-  }
-
-  private void onKeepalive(int sender, Keepalive keepalive) {
-    if (sender == getLeader() && keepalive.view().equals(getView())) {
-      timer.onKeepalive(keepalive.isLate());
-    }
-  }
-
-  private void answerLowerLeader(int sender, View view) {
-    peers.send(sender, new Report(getProgress()));
-    stepDown.onLowerLeader(sender, view);
   }
 
   private void noteLeaderAlive() {
-    timer.onLeaderMessage();
+    leaderChange.onLeaderMessage();
+    QuorumCertificate highestCommit = getHighestCommit();
     boolean hasCommitInView = highestCommit != null && highestCommit.getView().equals(getView());
-    if (config.mayIdle() && hasCommitInView && voter.isIdle(getCommittedHeight())) {
+    if (config.mayIdle() && hasCommitInView && voter.isIdle(certificates.getCommittedHeight())) {
       recordProgress(getView());
     }
   }
 
-  private void onRecoveryQuery(int sender, RecoveryQuery query) {
-    peers.send(sender, new RecoveryAnswer(query.nonce(), getProgress(), host.isDiskTrusted()));
-    if (query.needsRollCall()
-        && rollCallResponder.isAggregator(config.self(), pacemaker.getRound())) {
-      rollCallAggregator.onRequest(sender, query.nonce());
-    }
-  }
-
-  private void onRollCall(int sender, RollCall call) {
-    onProgress(sender, call.progress());
-    if (rollCallResponder.isAggregator(sender, pacemaker.getRound())) {
-      if (!mayHaveLostWholeLog()) {
-        rollCallResponder.onRollCall(sender, call.getStatement());
-      }
-      recovery.onRollCall(sender);
-    } else {
-      peers.send(sender, new Report(getProgress()));
-    }
-  }
-
-  /** Its answer to a roll call would tell formatted disks that the cluster has never run. */
-  private boolean mayHaveLostWholeLog() {
-    return recovery.getStage() == RecoveryStage.STALE
-        && validators.getEngine().isTopLayer()
-        && highest.getProposal().height() == 0;
-  }
-
-  private void onTimeoutVote(int sender, TimeoutVote timeoutVote) {
-    onProgress(sender, timeoutVote.progress());
-    TimeoutCertificate certificate = collectTimeoutVote(sender, timeoutVote);
-    if (certificate != null) {
-      // All validators assemble the certificate of a term change, and few may claim its round.
-      if (timeoutVote.round() == pacemaker.getRound()) {
-        candidacy.onAssembled(certificate);
-      }
-      enterRound(certificate);
-    }
-    peers.send(sender, new Report(getProgress()));
-  }
-
-  private @Nullable TimeoutCertificate collectTimeoutVote(int sender, TimeoutVote vote) {
-    if (vote.round() <= pacemaker.getRound()) {
-      return pacemaker.onTimeoutVote(sender, vote);
-    }
-    if (termChange != null && termChange.getRound() > pacemaker.getRound()) {
-      return termChange.onTimeoutVote(sender, vote);
-    }
-    // Votes that were buffered during a pause rest on this validator's earlier signatures.
-    return recovery.isRecovered() && !pauseDetector.pollRecentPause()
-        ? transfer.onTimeoutVote(sender, vote)
-        : null;
-  }
-
   private void onNewView(int sender, NewView newView) {
-    observeTimeoutVotes(sender, newView.timeoutVotes());
+    leaderChange.observeTimeoutVotes(sender, newView.timeoutVotes());
     View view = newView.getView();
     if (getView().isAbove(view)) {
-      answerLowerLeader(sender, view);
-    } else if (view.round() != pacemaker.getRound()) {
-      peers.send(sender, new Report(getProgress()));
+      leaderChange.onLowerLeader(sender, view);
+    } else if (view.round() != leaderChange.getRound()) {
+      leaderChange.sendReport(sender);
     } else if (validators.getLeader(view) == sender) {
       QuorumCertificate base = newView.highest();
       if (view.equals(getView()) && !voter.isNew(base)) {
-        timer.onLeaderMessage();
+        leaderChange.onLeaderMessage();
         if (nextRepeatedAnswer.restartIfExpired(config.roundTripMs())) {
           voter.repeatAnswer();
         }
       } else if ((isLockedAbove(base) || verifyCertificate(sender, base))
           && !getView().isAbove(view)) {
         enterView(view);
-        if (termChange != null
-            && view.round() > termChange.getRound()
-            && isGivenUp(safety.getState().lock())) {
-          safety.replaceLock(termChange.getBase());
-        }
-        timer.onLeaderMessage();
+        plans.onClaim(view);
+        leaderChange.onLeaderMessage();
         voter.onNewView(base);
       }
     }
@@ -745,71 +514,27 @@ public final class Engine {
     }
     observeCertificate(sender, progress.highest());
     if (progress.timeoutVotes() != null) {
-      observeTimeoutVotes(sender, progress.timeoutVotes());
+      leaderChange.observeTimeoutVotes(sender, progress.timeoutVotes());
     }
   }
 
   /** Spends a pairing on a certificate only if it would change something. */
   private void observeCertificate(int sender, QuorumCertificate certificate) {
-    if (certificate.isAbove(highest) || isNewCommit(certificate)) {
+    if (certificate.isAbove(getHighestCertificate()) || certificates.isNewCommit(certificate)) {
       verifyCertificate(sender, certificate);
     }
   }
 
-  private void observeTimeoutVotes(int sender, TimeoutCertificate certificate) {
-    if (certificate.getNextRound() > pacemaker.getRound()
-        && isUsable(new View(certificate.getNextRound(), 0))
-        && peers.verify(sender, certificate)) {
-      enterRound(certificate);
-    }
-  }
-
-  private void enterRound(TimeoutCertificate certificate) {
-    if (isUsable(new View(certificate.getNextRound(), 0))) {
-      safety.storeTimeoutVotes(certificate);
-      pacemaker.enterRound(certificate.getNextRound());
-    }
-  }
-
   private void enterView(View view) {
-    if (view.isAbove(getView()) && isUsable(view)) {
-      if (view.round() > getView().round() && !transfer.hasVoted()) {
-        deposition.onNewRound();
-      }
+    if (view.isAbove(getView()) && certificates.isUsable(view)) {
+      View previous = getView();
       safety.enterView(view);
-      pacemaker.enterRound(view.round());
       voter = createVoter(view);
-      stepDown = new LeaderStepDown(config, peers, clock, view);
       claim = null;
       proposer = null;
-      recovery.onViewChange();
-      nonces.onViewChange();
-      timer.onNewView();
-      transfer.onNewView(view);
+      restart.onNewView();
+      leaderChange.onNewView(previous);
       clock.requestPoll();
     }
-  }
-
-  /**
-   * Returns whether the view has a leader and a next round. A corrupted committee can certify one
-   * that has not, and that must not stop its correct members, which also vote in tier 2. A correct
-   * replica that has not learned of a recovery plan may send a view of an earlier term.
-   */
-  private boolean isUsable(View view) {
-    return !validators.isDiscarded(view)
-        && view.round() < Limits.MAX_COUNTER
-        && view.candidate() < validators.getCandidateCount();
-  }
-
-  private boolean isNewCommit(QuorumCertificate certificate) {
-    return certificate.isCommit() && certificate.getCommitted().height() > getCommittedHeight();
-  }
-
-  private long getCommittedHeight() {
-    return highestCommit == null ? 0 : highestCommit.getCommitted().height();
-  }
-
-  private Progress getProgress() {
-    return new Progress(highest, highestCommit, safety.getState().timeoutVotes());
   }
 }

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -70,7 +71,8 @@ class EncodingTest {
   void everyMessageTypeAndTheStoredStateHaveOneEncoding() {
     assertThat(messages)
         .<Class<?>>extracting(Object::getClass)
-        .containsExactlyInAnyOrder(EngineMessage.class.getPermittedSubclasses());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(EngineMessage.class.getDeclaredClasses()).filter(Class::isRecord).toList());
     messages.forEach(message -> CodecAssertions.assertCanonical(message, EngineMessage::decode));
     CodecAssertions.assertCanonical(state, EngineState::decode);
   }

@@ -23,6 +23,19 @@ import org.zinnia.tierlog.protocol.proof.FreshnessProof;
 public sealed interface EngineMessage extends Encodable {
   EngineId getEngine();
 
+  /** A message that carries its sender's highest certificates, which the receiver follows first. */
+  sealed interface WithProgress extends EngineMessage {
+    Progress progress();
+
+    @Override
+    default EngineId getEngine() {
+      return progress().getEngine();
+    }
+  }
+
+  /** A message of a restarted validator's recovery. */
+  sealed interface RestartMessage extends EngineMessage {}
+
   /**
    * From the leader to all.
    *
@@ -61,32 +74,17 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /** To candidates of the round after {@code round}. It is answered with a {@link Report}. */
-  record TimeoutVote(long round, Bytes signature, Progress progress) implements EngineMessage {
+  record TimeoutVote(long round, Bytes signature, Progress progress) implements WithProgress {
     public TimeoutVote {
       Checks.checkRange("round", round, 0, Limits.MAX_COUNTER - 1);
-    }
-
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
     }
   }
 
   /** To candidates of a round that has no leader yet. It is answered with a {@link Report}. */
-  record RoundStart(Progress progress) implements EngineMessage {
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
-    }
-  }
+  record RoundStart(Progress progress) implements WithProgress {}
 
   /** Tells a peer how far the sender is. It is never answered. */
-  record Report(Progress progress) implements EngineMessage {
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
-    }
-  }
+  record Report(Progress progress) implements WithProgress {}
 
   /** From a candidate to all: claims the round that {@code timeoutVotes} authorises. */
   record NewView(int candidate, TimeoutCertificate timeoutVotes, QuorumCertificate highest)
@@ -134,7 +132,7 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /** To a lane's committee: signs {@link LaneEvidence.LostQuorum.Claim}. */
-  record LostQuorumVote(EngineId engine, Bytes signature) implements EngineMessage {
+  record LostQuorumVote(EngineId engine, Bytes signature) implements RestartMessage {
     @Override
     public EngineId getEngine() {
       return engine;
@@ -155,7 +153,7 @@ public sealed interface EngineMessage extends Encodable {
    *
    * @param forwarded whether the nonce is another validator's
    */
-  record NonceRequest(EngineId engine, Nonce nonce, boolean forwarded) implements EngineMessage {
+  record NonceRequest(EngineId engine, Nonce nonce, boolean forwarded) implements RestartMessage {
     @Override
     public EngineId getEngine() {
       return engine;
@@ -166,19 +164,14 @@ public sealed interface EngineMessage extends Encodable {
    * From an aggregator to all. It is answered with a {@link RollCallAnswer}, or with a {@link
    * Report} of a higher certificate.
    */
-  record RollCall(Hash nonceRoot, Progress progress) implements EngineMessage {
+  record RollCall(Hash nonceRoot, Progress progress) implements RestartMessage, WithProgress {
     public RollCallStatement getStatement() {
       return new RollCallStatement(nonceRoot, progress.highest().statement());
-    }
-
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
     }
   }
 
   /** To the aggregator of a {@link RollCall}. */
-  record RollCallAnswer(RollCallStatement statement, Bytes signature) implements EngineMessage {
+  record RollCallAnswer(RollCallStatement statement, Bytes signature) implements RestartMessage {
     @Override
     public EngineId getEngine() {
       return statement.engine();
@@ -187,16 +180,11 @@ public sealed interface EngineMessage extends Encodable {
 
   /** From an aggregator to a validator whose nonce {@code noncePath} leads to the signed root. */
   record RollCallResult(RollCallCertificate certificate, MerkleProof noncePath, Progress progress)
-      implements EngineMessage {
+      implements RestartMessage, WithProgress {
     public boolean coversNonce(Nonce nonce) {
       return noncePath
           .computeRoot(FreshnessProof.computeLeafHash(nonce))
           .equals(certificate.statement().nonceRoot());
-    }
-
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
     }
   }
 
@@ -207,7 +195,7 @@ public sealed interface EngineMessage extends Encodable {
    *     nonce
    */
   record RecoveryQuery(EngineId engine, Nonce nonce, boolean needsRollCall)
-      implements EngineMessage {
+      implements RestartMessage {
     @Override
     public EngineId getEngine() {
       return engine;
@@ -216,12 +204,7 @@ public sealed interface EngineMessage extends Encodable {
 
   /** Answers a {@link RecoveryQuery}. The nonce shows that the answer is newer than the restart. */
   record RecoveryAnswer(Nonce nonce, Progress progress, boolean isDiskTrusted)
-      implements EngineMessage {
-    @Override
-    public EngineId getEngine() {
-      return progress.getEngine();
-    }
-  }
+      implements RestartMessage, WithProgress {}
 
   @Override
   default void encode(Encoder encoder) {
