@@ -76,6 +76,11 @@ final class SimulateLoadCommand implements Callable<Integer> {
   int capacitySpreadPercent = 30;
 
   @Option(
+      names = "--busy-hosts",
+      description = "All machines are 1.4 times slower, and stall throughout.")
+  boolean hasBusyHosts;
+
+  @Option(
       names = "--warm-up-s",
       paramLabel = "T",
       description = "Load before the fault. Default: ${DEFAULT-VALUE}.")
@@ -165,7 +170,8 @@ final class SimulateLoadCommand implements Callable<Integer> {
             fault,
             warmUpS,
             durationS,
-            recoveryS);
+            recoveryS,
+            hasBusyHosts);
     try {
       LoadResult result = new LoadSimulation(scenario, runSeed).runLoad();
       printText(

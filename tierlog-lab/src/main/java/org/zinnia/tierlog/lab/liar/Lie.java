@@ -16,6 +16,7 @@ public enum Lie {
   FALSIFY_REPLIES(ReplyFalsifier::new),
   WITHHOLD_DATA(DataWithholder::new),
   DELAY_PROPOSALS(Delayer::new),
+  DELAY_WORK(WorkDelayer::new),
   /** Tuned to the thresholds by which leaders are judged. Only the simulator runs it. */
   DELAY_TO_DEADLINES(DeadlineDelayer::new),
   /** Tuned to the rule by which tier 2's hubs are chosen. Only the simulator runs it. */

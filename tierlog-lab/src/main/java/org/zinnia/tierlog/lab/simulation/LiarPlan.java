@@ -42,6 +42,7 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
     // These only cost time, and are measured at full load.
     lies.removeAll(
         List.of(
+            Lie.DELAY_WORK,
             Lie.DELAY_TO_DEADLINES,
             Lie.CLAIM_HUBS,
             Lie.FALSIFY_OVERLOAD,

@@ -31,6 +31,10 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
     THROTTLE_UPLOAD,
     /** Each sync takes 250 ms longer. */
     SLOW_DISK,
+    THROTTLE_CPU,
+    STALL,
+    /** Of all links. */
+    TRIPLE_ROUND_TRIPS,
     LIE,
     /** The epoch ends, so that all committees are reshuffled. */
     END_EPOCH,
@@ -53,7 +57,8 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
     }
 
     private boolean needsTarget() {
-      return EnumSet.of(CRASH, PAUSE, THROTTLE_UPLOAD, SLOW_DISK, LIE).contains(this);
+      return EnumSet.of(CRASH, PAUSE, THROTTLE_UPLOAD, SLOW_DISK, THROTTLE_CPU, STALL, LIE)
+          .contains(this);
     }
   }
 
@@ -70,7 +75,9 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
     /** As many of each committee as it tolerates, with every leader and the busiest member. */
     EVEN,
     /** Whole committees, up to f members. */
-    PACKED
+    PACKED,
+    /** Any f members, so that some lanes lose their quorum. */
+    RANDOM
   }
 
   /** Lists the faults for which docs/reference/fault-results.md states a bound. */
@@ -85,6 +92,11 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
             "pause:committee",
             "crash:even",
             "pause:even",
+            "pause:random",
+            "throttle_cpu:even",
+            "throttle_cpu:leaders",
+            "stall:even",
+            "triple_round_trips",
             "throttle_upload:leaders",
             "slow_disk:leaders",
             "split",
@@ -137,6 +149,7 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
           SelectorResolver.resolveRole(FaultSelector.Role.BUSIEST_THIRD, roles, memberCount);
       case PACKED ->
           SelectorResolver.resolveRole(FaultSelector.Role.PACKED_THIRD, roles, memberCount);
+      case RANDOM -> SelectorResolver.drawRandomThird(memberCount, random.nextLong());
     };
   }
 

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
  * @param faultS the duration of a fault other than a split or a power cut, which have their own
  * @param recoveryS for how long the run is measured after the fault is undone. With 0 it is not
  *     undone.
+ * @param hasBusyHosts whether every machine is 1.4 times slower and stalls, for the whole run
  */
 public record LoadScenario(
     int memberCount,
@@ -24,7 +25,8 @@ public record LoadScenario(
     LoadFault fault,
     int warmUpS,
     int faultS,
-    int recoveryS) {
+    int recoveryS,
+    boolean hasBusyHosts) {
   /** networks/continental.json without its bandwidth, which exceeds what a replica uses. */
   public static final NetworkProfile CONTINENTAL =
       new NetworkProfile(
@@ -44,6 +46,32 @@ public record LoadScenario(
 
   public LoadScenario {
     faultS = fault.action().getOutageS() > 0 ? fault.action().getOutageS() : faultS;
+  }
+
+  /** Creates a scenario on quiet hosts. */
+  public LoadScenario(
+      int memberCount,
+      int committeeCount,
+      NetworkProfile network,
+      double loadMegabytesPerS,
+      double capacityMegabytesPerS,
+      int capacitySpreadPercent,
+      LoadFault fault,
+      int warmUpS,
+      int faultS,
+      int recoveryS) {
+    this(
+        memberCount,
+        committeeCount,
+        network,
+        loadMegabytesPerS,
+        capacityMegabytesPerS,
+        capacitySpreadPercent,
+        fault,
+        warmUpS,
+        faultS,
+        recoveryS,
+        /* hasBusyHosts= */ false);
   }
 
   /** Returns the offered rate while the fault lasts. */

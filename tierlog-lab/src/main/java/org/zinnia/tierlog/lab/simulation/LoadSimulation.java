@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.bench.ZipfDistribution;
+import org.zinnia.tierlog.lab.fault.PausePattern;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.LoadClient;
@@ -42,6 +43,7 @@ public final class LoadSimulation {
   private static final int LONG_PAUSE_PERIOD = 50;
 
   private static final int MAX_LONG_PAUSE_MS = 700;
+  private static final double BUSY_HOST_SLOWDOWN = 1.4;
   private static final double MEDIAN_UPLOAD_MBIT_S = 1920;
   private static final int SLOW_SYNC_MS = 250;
   private static final double THROTTLED_FRACTION = 0.1;
@@ -99,8 +101,9 @@ public final class LoadSimulation {
     this.random = new SplittableRandom(-seed);
     this.memberRanks = new ZipfDistribution(scenario.memberCount(), ZIPF_EXPONENT);
     double spread = scenario.capacitySpreadPercent() / 100.0;
-    cluster.limitProcessors(
-        () -> scenario.capacityMegabytesPerS() * random.nextDouble(1 - spread, 1 + spread));
+    double capacity =
+        scenario.capacityMegabytesPerS() / (scenario.hasBusyHosts() ? BUSY_HOST_SLOWDOWN : 1);
+    cluster.limitProcessors(() -> capacity * random.nextDouble(1 - spread, 1 + spread));
     cluster.getMachines().forEach(this::restoreUpload);
     List.of(stageTimer, leaderChanges, trafficMeter, new LogsAgree(), new NoFalseAccusation())
         .forEach(cluster::addObserver);
@@ -116,6 +119,9 @@ public final class LoadSimulation {
     for (Machine machine : cluster.getMachines()) {
       clients.add(cluster.addLoadClient(machine.getMember(), this::onSaved));
       schedulePause(machine);
+    }
+    if (scenario.hasBusyHosts()) {
+      startPauses(cluster.getMachines(), PausePattern.STALL, Long.MAX_VALUE);
     }
     createInstructions();
     scheduler.scheduleAt(faultStartMs, () -> setFault(true));
@@ -150,6 +156,15 @@ public final class LoadSimulation {
           targets.forEach(machine -> machine.setMinSyncMs(isActive ? SLOW_SYNC_MS : 0));
       case THROTTLE_UPLOAD ->
           targets.forEach(isActive ? this::throttleUpload : this::restoreUpload);
+      case THROTTLE_CPU, STALL -> {
+        if (isActive) {
+          startPauses(
+              targets,
+              PausePattern.valueOf(scenario.fault().action().name()),
+              scenario.recoveryS() > 0 ? faultEndMs : Long.MAX_VALUE);
+        }
+      }
+      case TRIPLE_ROUND_TRIPS -> cluster.getNetwork().setDelayFactor(isActive ? 3 : 1);
       case LIE -> liars.setLying(isActive);
       case SPLIT -> {
         if (isActive) {
@@ -212,6 +227,23 @@ public final class LoadSimulation {
           machine.endPause();
           schedulePause(machine);
         });
+  }
+
+  private void startPauses(List<Machine> machines, PausePattern pattern, long endMs) {
+    machines.forEach(
+        machine -> schedulePause(machine, pattern, pattern.drawFirstRunMs(random), endMs));
+  }
+
+  private void schedulePause(Machine machine, PausePattern pattern, long runMs, long endMs) {
+    if (scheduler.getNowMs() + runMs < endMs) {
+      scheduler.scheduleAfter(runMs, machine::beginPause);
+      scheduler.scheduleAfter(
+          runMs + pattern.drawPauseMs(random),
+          () -> {
+            machine.endPause();
+            schedulePause(machine, pattern, pattern.drawRunMs(random), endMs);
+          });
+    }
   }
 
   private void onSaved(BundleHeader bundle, long creationMs, long sealedMs) {

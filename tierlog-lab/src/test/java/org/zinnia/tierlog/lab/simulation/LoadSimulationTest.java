@@ -63,6 +63,36 @@ class LoadSimulationTest {
         .isGreaterThan(1.5 * scenario.loadMegabytesPerS());
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "throttle_cpu:even",
+        "stall:even",
+        "pause:random",
+        "triple_round_trips",
+        "delay_work:even"
+      })
+  void slowHostsLinksAndLeadersLeaveNoInstructionUnsaved(String fault) {
+    LoadScenario scenario =
+        new LoadScenario(
+            14,
+            2,
+            LoadScenario.CONTINENTAL,
+            2,
+            480,
+            33,
+            LoadFault.parse(fault),
+            2,
+            3,
+            0,
+            /* hasBusyHosts= */ true);
+
+    LoadResult result = new LoadSimulation(scenario, Fixtures.SEED).runLoad();
+
+    assertThat(result.unsavedCount()).isZero();
+    assertThat(result.worstP99Ms()).isLessThan(5000);
+  }
+
   @Test
   void seedFixesTheResult() {
     assertThat(Json.formatDocument(runLoad("crash:even")))

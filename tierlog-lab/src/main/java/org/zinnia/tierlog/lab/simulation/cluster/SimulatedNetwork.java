@@ -81,10 +81,17 @@ public final class SimulatedNetwork {
         uplinks[from.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
         downlinks[from.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
       }
-      for (Machine to : machines) {
+    }
+    setDelayFactor(1);
+  }
+
+  /** Makes every link's delay {@code factor} times that of the network's profile. */
+  public void setDelayFactor(int factor) {
+    for (Machine from : cluster.getMachines()) {
+      for (Machine to : cluster.getMachines()) {
         double roundTripMs =
             cluster.getSpec().network().getRoundTripMs(from.getMember(), to.getMember());
-        delaysMs[getLink(from, to)] = Math.max(1, (int) (roundTripMs / 2));
+        delaysMs[getLink(from, to)] = factor * Math.max(1, (int) (roundTripMs / 2));
       }
     }
   }
