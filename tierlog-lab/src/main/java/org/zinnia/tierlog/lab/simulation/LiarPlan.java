@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.zinnia.tierlog.lab.cluster.ClusterRoles;
 import org.zinnia.tierlog.lab.fault.FaultSelector;
 import org.zinnia.tierlog.lab.fault.SelectorResolver;
@@ -57,13 +58,12 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
         Placement.values()[random.nextInt(Placement.values().length)]);
   }
 
-  /** Returns the liars. {@code random} decides which lanes count as the busiest. */
-  List<Integer> chooseMembers(Epoch epoch, RandomGenerator random) {
-    return lies.isEmpty() ? List.of() : placeMembers(placement, epoch, random);
+  List<Integer> chooseMembers(Epoch epoch) {
+    return lies.isEmpty() ? List.of() : placeMembers(placement, epoch);
   }
 
   /** Returns up to f members. */
-  static List<Integer> placeMembers(Placement placement, Epoch epoch, RandomGenerator random) {
+  static List<Integer> placeMembers(Placement placement, Epoch epoch) {
     List<ValidatorSet> committees = epoch.getCommittees();
     int memberCount = epoch.getMembers().size();
     if (placement == Placement.RANDOM) {
@@ -86,18 +86,21 @@ public record LiarPlan(List<Lie> lies, Placement placement) {
         placement == Placement.PACKED
             ? FaultSelector.Role.PACKED_THIRD
             : FaultSelector.Role.EVEN_THIRD,
-        createRoles(epoch, random),
+        createRoles(epoch),
         memberCount);
   }
 
-  /** Returns the roles in the first views. {@code random} decides the loads of the lanes. */
-  static ClusterRoles createRoles(Epoch epoch, RandomGenerator random) {
+  /**
+   * Returns the roles in the first views. A light load uses only the first lanes, so they are the
+   * busiest.
+   */
+  static ClusterRoles createRoles(Epoch epoch) {
     List<ValidatorSet> committees = epoch.getCommittees();
     return new ClusterRoles(
         0,
         epoch.getValidators().getLeader(View.FIRST),
         committees.stream().map(committee -> committee.getLeader(View.FIRST)).toList(),
         committees.stream().map(ValidatorSet::getMembers).toList(),
-        random.longs(committees.size(), 0, Integer.MAX_VALUE).boxed().toList());
+        LongStream.rangeClosed(1, committees.size()).boxed().toList().reversed());
   }
 }

@@ -135,7 +135,7 @@ public record LoadFault(Action action, Target target, @Nullable Lie lie) {
 
   /** Resolves the target for the first views of {@code epoch}. Member 0 is the busiest. */
   List<Integer> selectMembers(Epoch epoch, RandomGenerator random) {
-    ClusterRoles roles = LiarPlan.createRoles(epoch, random);
+    ClusterRoles roles = LiarPlan.createRoles(epoch);
     int memberCount = epoch.getMembers().size();
     return switch (target) {
       case NONE -> List.of();

@@ -5,7 +5,6 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import org.zinnia.tierlog.core.port.ReplicaKeys;
 import org.zinnia.tierlog.lab.liar.Deviation;
 import org.zinnia.tierlog.lab.liar.Liar;
@@ -33,8 +32,7 @@ final class SimulatedLiars implements LiarEnvironment {
     this(
         plan.lies(),
         plan.chooseMembers(
-            Epoch.createFirst(SimulatedKeys.createGenesis(honestSpec, seed), SimulatedKeys.CRYPTO),
-            new SplittableRandom(~seed)),
+            Epoch.createFirst(SimulatedKeys.createGenesis(honestSpec, seed), SimulatedKeys.CRYPTO)),
         honestSpec);
   }
 

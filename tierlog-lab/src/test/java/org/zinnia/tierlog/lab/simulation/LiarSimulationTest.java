@@ -45,6 +45,7 @@ import org.zinnia.tierlog.protocol.log.LaneEvidence;
  */
 class LiarSimulationTest {
   private static final long SEED = 1;
+  private static final int ACTIVE_LANE_COUNT = 2;
   private static final int DURATION_MS = 12_000;
   private static final ClusterSpec SPEC = ClusterSpec.create(16, 4, Scenario.CONTINENTAL);
 
@@ -267,7 +268,7 @@ class LiarSimulationTest {
             .map(SimulatedClient::getStream)
             .anyMatch(
                 stream ->
-                    (next.getLane(stream.member()) + stream.stream()) % next.getLaneCount()
+                    (next.getLane(stream.member()) + stream.stream()) % ACTIVE_LANE_COUNT
                         == suspended.lane());
     if (!hasStream || simulation.getCluster().isCorrupted(new EngineId(1, suspended.lane()))) {
       return false;

@@ -73,7 +73,8 @@ class RelaySubstitutionTest {
   void theLeaderPushesInPlaceOfAFaultyHub() {
     startCluster(36);
     Epoch epoch = cluster.getEpoch(0);
-    ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(0));
+    // Two lanes are active, and this one is the home of the client's stream.
+    ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(0) % 2);
     int leader = committee.getLeader(View.FIRST);
     RelayPlan plan = RelayPlan.createFirst(epoch, committee);
     int validator =

@@ -165,15 +165,15 @@ class ScaleFailureTest {
   }
 
   /**
-   * Each member's stream {@code s} has its home {@code s} lanes after the member's own. The paused
-   * committee's lane is thus given streams by members that keep running.
+   * At this load lanes 0 and 1 are active, and the home of a member's stream {@code s} is its own
+   * lane plus {@code s}, modulo 2. The paused committee's lane is thus given streams by members
+   * that keep running.
    */
   @Test
   void aPausedCommitteeDelaysOnlyItsOwnStreams() {
     Epoch epoch = cluster.getEpoch(0);
-    int pausedLane =
-        (epoch.getLane(epoch.getValidators().getLeader(View.FIRST)) + 1) % COMMITTEE_COUNT;
-    startCluster(member -> epoch.getLane(member) != pausedLane);
+    int pausedLane = (epoch.getLane(epoch.getValidators().getLeader(View.FIRST)) + 1) % 2;
+    startCluster(member -> epoch.getLane(member) % 2 != pausedLane);
     List<SimulatedClient> others = List.copyOf(cluster.getClients());
     List<SimulatedClient> affected =
         committees.get(Math.floorMod(pausedLane - 1, COMMITTEE_COUNT)).getMembers().stream()

@@ -80,7 +80,9 @@ final class CreditSender {
   long computeTotalCredit(int member) {
     long credit = 0;
     for (Lane lane : lanes) {
-      credit += getCredit(lane, member, lanes.size());
+      if (lane.getIndex() < load.getActiveLaneCount() || findGrant(lane, member) != null) {
+        credit += getCredit(lane, member, load.getActiveLaneCount());
+      }
     }
     return credit;
   }
@@ -169,7 +171,8 @@ final class CreditSender {
       PendingStream stream = sendable.remove();
       Lane lane = lanes.get(stream.getLane());
       long credit =
-          getCredit(lane, member, Math.min(streams.getStreams(member).size(), lanes.size()));
+          getCredit(
+              lane, member, Math.min(streams.getStreams(member).size(), load.getActiveLaneCount()));
       if (unbatchedCosts[stream.getLane()] < credit && !lane.isDraining()) {
         VerifiedBundle bundle = stream.takeNextBundle(unbatchedCosts[stream.getLane()], nowMs);
         unbatchedCosts[stream.getLane()] += Cost.computeBundleCost(bundle);

@@ -57,7 +57,8 @@ final class HedgeTimer {
 
   void sampleLanes() {
     if (lanes.stream()
-        .allMatch(lane -> lane.isSuspended() || lane.getWaitingMs() > timing.minHedgeDelayMs())) {
+        .allMatch(
+            lane -> !selector.isActive(lane) || lane.getWaitingMs() > timing.minHedgeDelayMs())) {
       allLanesWaitedMs = clock.getNowMs();
     }
   }
@@ -150,7 +151,7 @@ final class HedgeTimer {
     boolean isLogFull =
         isRecovering()
             || (load.isCongested() && load.isOverloaded())
-            || 2 * sender.countThrottlingLanes(member) > lanes.size();
+            || 2 * sender.countThrottlingLanes(member) > load.getActiveLaneCount();
     return Math.min(
         (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * timing.targetDelayMs(),
         QUEUEING_FACTOR * cost / load.getFairRate(stream.getLane(), member));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -50,6 +51,8 @@ final class LaneSelector {
   private final LogProgress progress;
   private final PeerSelector peers;
   private final Map<Integer, Long> sampleTimesMs = new HashMap<>();
+  private final BooleanSupplier isThrottled;
+  private List<Lane> activeLanes;
   private List<Lane> goodLanes;
   private long usualLatencyMs;
 
@@ -59,7 +62,8 @@ final class LaneSelector {
       Epoch epoch,
       List<Lane> lanes,
       LoadMeter load,
-      LogProgress progress) {
+      LogProgress progress,
+      BooleanSupplier isThrottled) {
     this.clock = clock;
     this.random = random;
     this.epoch = epoch;
@@ -67,6 +71,7 @@ final class LaneSelector {
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
+    this.isThrottled = isThrottled;
     this.peers =
         new PeerSelector(
             new PeerSelector.Settings(
@@ -76,6 +81,7 @@ final class LaneSelector {
                 FAILURE_LIFETIME * targetDelayMs,
                 RETRY_RATIO,
                 MAX_RETRY_BUDGET));
+    this.activeLanes = lanes;
     this.goodLanes = lanes;
     rankLanes();
   }
@@ -92,9 +98,15 @@ final class LaneSelector {
         || progress.limitToRunningMs(lane.getWaitingMs()) > targetDelayMs;
   }
 
+  /** Returns whether the lane is the home of some streams, and so no idle spare. */
+  boolean isActive(Lane lane) {
+    return activeLanes.contains(lane);
+  }
+
   /** Updates the usual latency and the lanes that streams may be assigned to. */
   void rankLanes() {
     long nowMs = clock.getNowMs();
+    activeLanes = listActiveLanes();
     for (Lane lane : lanes) {
       long sampledMs = sampleTimesMs.getOrDefault(lane.getIndex(), nowMs);
       if (nowMs - sampledMs > SAMPLE_LIFETIME * targetDelayMs
@@ -147,7 +159,8 @@ final class LaneSelector {
                 lane ->
                     Math.max(lane.getWaitingMs(), lane.getSilenceMs())
                         > epoch.getTiming().minHedgeDelayMs())
-            .thenComparing(lane -> !goodLanes.contains(lane)));
+            .thenComparing(lane -> !goodLanes.contains(lane))
+            .thenComparing(lane -> !isActive(lane)));
   }
 
   /**
@@ -223,14 +236,33 @@ final class LaneSelector {
         && !peers.hasFailed(lane.getIndex(), clock.getNowMs());
   }
 
-  /** A replica with little traffic has old samples, so the log's present delay is a lower bound. */
+  /**
+   * A replica with little traffic has old samples, so the log's present delay is a lower bound. A
+   * spare is assumed to be quick, or slow leaders of all active lanes would keep their traffic.
+   */
   private long getLatencyMs(Lane lane) {
-    return sampleTimesMs.containsKey(lane.getIndex())
-        ? Math.max(peers.getLatencyMs(lane.getIndex()), load.getOrderDelayMs())
-        : usualLatencyMs;
+    if (sampleTimesMs.containsKey(lane.getIndex())) {
+      return Math.max(peers.getLatencyMs(lane.getIndex()), load.getOrderDelayMs());
+    }
+    return isActive(lane)
+        ? usualLatencyMs
+        : Math.min(usualLatencyMs, Math.max(targetDelayMs / 2, load.getOrderDelayMs()));
   }
 
   private Lane getHomeLane(StreamId stream) {
-    return lanes.get((epoch.getLane(stream.member()) + stream.stream()) % lanes.size());
+
+    // With all lanes active, a member's first stream uses its own committee.
+    int offset = epoch.getLane(stream.member()) + lanes.size() * stream.member();
+    return activeLanes.get((offset + stream.stream()) % activeLanes.size());
+  }
+
+  /** A leader that throttles shows that the active lanes are too few for the hardware. */
+  private List<Lane> listActiveLanes() {
+    List<Lane> active =
+        lanes.stream()
+            .filter(lane -> !lane.isSuspended())
+            .limit(isThrottled.getAsBoolean() ? lanes.size() : load.getActiveLaneCount())
+            .toList();
+    return active.isEmpty() ? lanes : active;
   }
 }

@@ -69,7 +69,8 @@ final class StreamRouter {
     this.progress = progress;
     this.counters = counters;
     this.sender = sender;
-    this.selector = new LaneSelector(clock, random, epoch, lanes, load, progress);
+    this.selector =
+        new LaneSelector(clock, random, epoch, lanes, load, progress, sender::hasThrottledMember);
     this.timer = new HedgeTimer(clock, timing, lanes, load, progress, sender, selector);
   }
 

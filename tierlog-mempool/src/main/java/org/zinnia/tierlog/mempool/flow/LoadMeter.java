@@ -50,6 +50,20 @@ public final class LoadMeter {
   /** A leader repeats its notice of an overload in each target delay. */
   private static final int NOTICE_TARGET_DELAYS = 3;
 
+  /** Up to {@link #USUAL_LANE_COUNT}, one lane is in use for each 10,000 instructions/s. */
+  private static final double LANE_COST_PER_MS = 4500;
+
+  /** Beyond that, each further lane costs every replica more than it saves its leaders. */
+  private static final double FULL_LANE_COST_PER_MS = 20_000;
+
+  private static final int USUAL_LANE_COUNT = 12;
+
+  /** With two, a stream can be hedged into a lane that is known to work. */
+  private static final int MIN_ACTIVE_LANE_COUNT = 2;
+
+  /** The count of active lanes falls only if it would suffice for this multiple of the peak. */
+  private static final double LANE_COUNT_HYSTERESIS = 1.4;
+
   /** Bounds the reads of {@link #restoreLoad}. */
   private static final int RESTORED_BLOCK_COUNT = 32;
 
@@ -70,6 +84,7 @@ public final class LoadMeter {
   /** The highest {@link #peakRate} of this epoch. It does not decay, so leaders cannot lower it. */
   private double epochPeakRate;
 
+  private int activeLaneCount;
   private double windowShare;
   private long congestionEndMs = Long.MIN_VALUE;
   private long overloadEndMs = Long.MIN_VALUE;
@@ -92,6 +107,7 @@ public final class LoadMeter {
     this.timing = timing;
     this.memberCount = memberCount;
     this.recentLaneCosts = new double[laneCount];
+    this.activeLaneCount = computeLaneCount(0);
   }
 
   /** Continues from the previous epoch, whose load the new lanes share equally. */
@@ -101,6 +117,7 @@ public final class LoadMeter {
     usualCost = previous.usualCost;
     peakRate = previous.peakRate;
     memberLoads.putAll(previous.memberLoads);
+    activeLaneCount = computeLaneCount(peakRate);
     Arrays.fill(recentLaneCosts, recentCost / recentLaneCosts.length);
   }
 
@@ -167,6 +184,11 @@ public final class LoadMeter {
     usualCost += blockCost;
     peakRate = Math.max(peakRate, recentCost / Math.max(recentMs, timing.targetDelayMs()));
     epochPeakRate = Math.max(epochPeakRate, peakRate);
+    activeLaneCount =
+        Math.clamp(
+            activeLaneCount,
+            computeLaneCount(peakRate),
+            computeLaneCount(LANE_COUNT_HYSTERESIS * peakRate));
 
     double burstCost = getBurstCost();
     for (MemberLoad load : memberLoads.values()) {
@@ -175,8 +197,9 @@ public final class LoadMeter {
     }
   }
 
-  public int getLaneCount() {
-    return recentLaneCosts.length;
+  /** Returns how many lanes the load needs. The others are idle spares, which take any bundle. */
+  public int getActiveLaneCount() {
+    return activeLaneCount;
   }
 
   /** Returns the cost per millisecond that the lane is known or assumed to carry. */
@@ -282,11 +305,20 @@ public final class LoadMeter {
 
   /** Returns the same from the recent peak, which the start of a fault has not lowered. */
   double getPeakLaneLoad(int lane) {
-    return Math.max(getLaneLoad(lane), peakRate / recentLaneCosts.length);
+    return Math.max(getLaneLoad(lane), peakRate / activeLaneCount);
   }
 
   double getMeanLaneRate() {
     return Math.max(MIN_COST_PER_MS, recentCost / recentMs) / recentLaneCosts.length;
+  }
+
+  private int computeLaneCount(double costPerMs) {
+    double count =
+        Math.max(
+            Math.min(costPerMs / LANE_COST_PER_MS, USUAL_LANE_COUNT),
+            costPerMs / FULL_LANE_COST_PER_MS);
+    return Math.min(
+        recentLaneCosts.length, Math.max(MIN_ACTIVE_LANE_COUNT, (int) Math.ceil(count)));
   }
 
   private double getBurstCost() {

@@ -100,7 +100,7 @@ final class CreditGrants {
     long cost =
         (long) Math.min(weightedCost / totalWeight, Math.max(weightedCost, (double) freeCost));
 
-    long guaranteedCost = load.getGuaranteedCredit(member, load.getLaneCount());
+    long guaranteedCost = load.getGuaranteedCredit(member, load.getActiveLaneCount());
     boolean isCurrent =
         request.entryReplica == entryReplica && nowMs - request.grantedMs < lifetimeMs / 2;
     request.isThrottled &= isCurrent;

@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 class StreamRoutingTest {
   private static final int MEMBER_COUNT = 12;
   private static final int LANE_COUNT = 3;
+  private static final int ACTIVE_LANE_COUNT = 2;
   private static final int BUNDLE_BYTES = 20_000;
   private static final StreamId STREAM = new StreamId(0, 1);
 
@@ -38,7 +39,7 @@ class StreamRoutingTest {
       new LaneFixture(new SigningCluster(MEMBER_COUNT, LANE_COUNT), RecoveryMarker.NONE);
   private final Epoch epoch = fixture.start.epoch();
   private final Timing timing = epoch.getTiming();
-  private final Lane home = fixture.lanes.get((epoch.getLane(0) + 1) % LANE_COUNT);
+  private final Lane home = fixture.lanes.get((epoch.getLane(0) + 1) % ACTIVE_LANE_COUNT);
   private final List<MempoolMessage.BundleForward> forwards = new ArrayList<>();
   private final List<Integer> validatorReceivers = new ArrayList<>();
   private final LoadMeter load = new LoadMeter(fixture.clock, timing, MEMBER_COUNT, LANE_COUNT);
