@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -48,6 +49,9 @@ final class Batcher {
     /** In order of sequence. The first one awaits its caller's decision. */
     final Deque<HeldInstruction> heldInstructions = new ArrayDeque<>();
 
+    /** The drafts and bundles that lack a result, by their first sequence. */
+    final NavigableMap<Long, Draft> pendingDrafts = new TreeMap<>();
+
     final StreamEnd end = new StreamEnd();
     final EmptySequences emptySequences = new EmptySequences();
     long nextSequence;
@@ -74,7 +78,7 @@ final class Batcher {
     final RetryToken token;
     final long term;
     final IdentifierOrigin origin;
-    final CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    final ReceiptFuture receipt = new ReceiptFuture();
     Bytes instruction;
     boolean isReleased;
     boolean isPrepared;
@@ -190,9 +194,36 @@ final class Batcher {
         "identifier %s would leave a gap: the stream's next sequence is %d",
         token.id(),
         stream.nextSequence);
+    CompletableFuture<Receipt> attached = attachRetry(stream, token, instruction);
+    if (attached != null) {
+      return attached;
+    }
     return hasRoom(instruction)
         ? appendCallersRetry(stream, token, instruction)
         : CompletableFuture.failedFuture(new BufferFullException());
+  }
+
+  /**
+   * Lets a retry share the result of its pending original, or returns null. The failover bypasses a
+   * silent or censoring replica by itself, so a copy would only add to an overload.
+   */
+  private @Nullable CompletableFuture<Receipt> attachRetry(
+      StreamState stream, RetryToken token, Bytes instruction) {
+    checkAcceptable(instruction);
+    Map.Entry<Long, Draft> pending = stream.pendingDrafts.floorEntry(token.id().sequence());
+    CompletableFuture<Receipt> receipt =
+        pending == null || !hasRoom(Bytes.EMPTY)
+            ? null
+            : pending.getValue().attachRetry(token, cluster.getLatestTerm(), instruction);
+    if (receipt != null) {
+      bufferedBytes += Draft.getCharge(Bytes.EMPTY);
+      var _ = receipt.whenComplete((_, _) -> releaseAttachedRetry());
+    }
+    return receipt;
+  }
+
+  private synchronized void releaseAttachedRetry() {
+    bufferedBytes -= Draft.getCharge(Bytes.EMPTY);
   }
 
   /**
@@ -292,9 +323,10 @@ final class Batcher {
       sealRetryDraft(stream);
       draft = new Draft(token, term);
       stream.openRetryDraft = draft;
+      stream.pendingDrafts.putIfAbsent(token.id().sequence(), draft);
       cluster.scheduleTask(RETRY_LINGER_MS, () -> sealRetryDraft(stream));
     }
-    CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+    ReceiptFuture receipt = new ReceiptFuture();
     draft.appendInstruction(instruction.copy(), receipt);
     draft.hasRecordedToken = true;
     bufferedBytes += Draft.getCharge(instruction);
@@ -427,6 +459,7 @@ final class Batcher {
       sealOpenDraft(stream);
       draft = new Draft(token, held.term);
       stream.openDraft = draft;
+      stream.pendingDrafts.put(token.id().sequence(), draft);
       cluster.scheduleTask(nextSealMs - draft.openedMs, () -> sealIfDue(stream, token));
     }
     draft.appendInstruction(held.instruction, held.receipt);
@@ -479,7 +512,7 @@ final class Batcher {
     stream.unresolvedBundleCount++;
     stream.queuedBundleCount++;
     queuedBytes += chargedBytes;
-    // It does not capture the draft, whose instructions the signed bundle has copied.
+
     PendingBundle.Owner owner =
         new PendingBundle.Owner() {
           @Override
@@ -509,7 +542,7 @@ final class Batcher {
 
           @Override
           public void onResolved(boolean hasConflict) {
-            releaseBundle(stream, chargedBytes);
+            releaseBundle(stream, draft);
             if (hasConflict) {
               onConflict.run();
             }
@@ -532,15 +565,18 @@ final class Batcher {
     cluster
         .getExecutor()
         .execute(
-            () ->
-                sink.accept(
-                    new PendingBundle(
-                        cluster,
-                        draft.firstToken,
-                        draft.term,
-                        draft.instructions,
-                        draft.receipts,
-                        owner)));
+            () -> {
+              PendingBundle pending =
+                  new PendingBundle(
+                      cluster,
+                      draft.firstToken,
+                      draft.term,
+                      draft.instructions,
+                      draft.receipts,
+                      owner);
+              draft.instructions = pending.listInstructions();
+              sink.accept(pending);
+            });
   }
 
   private synchronized void dequeueBundle(StreamState stream, int chargedBytes) {
@@ -552,9 +588,9 @@ final class Batcher {
     }
   }
 
-  private synchronized void releaseBundle(StreamState stream, int chargedBytes) {
+  private synchronized void releaseBundle(StreamState stream, Draft draft) {
     stream.unresolvedBundleCount--;
-
-    bufferedBytes -= chargedBytes;
+    stream.pendingDrafts.remove(draft.firstToken.id().sequence(), draft);
+    bufferedBytes -= draft.chargedBytes;
   }
 }

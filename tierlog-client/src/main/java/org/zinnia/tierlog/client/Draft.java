@@ -3,9 +3,10 @@ package org.zinnia.tierlog.client;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 
-/** Instructions with consecutive identifiers that are not yet signed. */
+/** Instructions with consecutive identifiers that will share a bundle. */
 final class Draft {
 
   /**
@@ -15,8 +16,11 @@ final class Draft {
   private static final int INSTRUCTION_OVERHEAD_BYTES = 128;
 
   final RetryToken firstToken;
-  final List<Bytes> instructions = new ArrayList<>();
-  final List<CompletableFuture<Receipt>> receipts = new ArrayList<>();
+
+  /** Once the draft is signed, a view of its bundle replaces the copies. */
+  volatile List<Bytes> instructions = new ArrayList<>();
+
+  final List<ReceiptFuture> receipts = new ArrayList<>();
   final long openedMs = ClusterAccess.getNowMs();
   int chargedBytes;
   boolean isLingerOver;
@@ -39,10 +43,22 @@ final class Draft {
     return instruction.getLength() + INSTRUCTION_OVERHEAD_BYTES;
   }
 
-  void appendInstruction(Bytes instruction, CompletableFuture<Receipt> receipt) {
+  void appendInstruction(Bytes instruction, ReceiptFuture receipt) {
     instructions.add(instruction);
     receipts.add(receipt);
     chargedBytes += getCharge(instruction);
+  }
+
+  /** Returns null unless this draft has the same submission, and that has no result yet. */
+  @Nullable CompletableFuture<Receipt> attachRetry(
+      RetryToken token, long tokenTerm, Bytes instruction) {
+    int index = (int) Math.min(token.id().sequence() - firstToken.id().sequence(), receipts.size());
+    return index < receipts.size()
+            && firstToken.advanceSequence(index).equals(token)
+            && tokenTerm == term
+            && instructions.get(index).equals(instruction)
+        ? receipts.get(index).attachRetry()
+        : null;
   }
 
   /** The charge for each instruction also keeps a bundle within the limit on their number. */

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.client;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
   }
 
   private final ClusterAccess cluster;
-  private final List<CompletableFuture<Receipt>> receipts;
+  private final List<ReceiptFuture> receipts;
   private final Owner owner;
   private final long applicationId;
   private BundleHeader header;
@@ -74,7 +73,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       RetryToken firstToken,
       long term,
       List<Bytes> instructions,
-      List<CompletableFuture<Receipt>> receipts,
+      List<ReceiptFuture> receipts,
       Owner owner) {
     InstructionId firstId = firstToken.id();
     this.applicationId = firstToken.applicationId();
@@ -96,6 +95,13 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
 
   Bundle getBundle() {
     return bundle;
+  }
+
+  /** Returns views of the signed bundle's bytes. */
+  List<Bytes> listInstructions() {
+    return IntStream.range(0, bundle.getInstructionCount())
+        .mapToObj(bundle::getInstruction)
+        .toList();
   }
 
   @Override
@@ -166,10 +172,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       failUnresolved(new RevokedException(latestTerm));
       return;
     }
-    List<Bytes> instructions =
-        IntStream.range(0, bundle.getInstructionCount()).mapToObj(bundle::getInstruction).toList();
+
     header = nextHeader;
-    bundle = cluster.getCredentials().signBundle(header, instructions);
+    bundle = cluster.getCredentials().signBundle(header, listInstructions());
     term = latestTerm;
     isSignedAgain = true;
   }
@@ -257,7 +262,7 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
         owner.onResolved(/* hasConflict= */ true);
       }
     }
-    receipts.subList(0, count).forEach(receipt -> receipt.completeExceptionally(error));
+    receipts.subList(0, count).forEach(receipt -> receipt.deliverError(error));
   }
 
   /** Returns whether the last and thus newest instruction is too new to be pruned. */
@@ -276,13 +281,13 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       if (owner.isWithinRetention(position)) {
         markResolved(position, /* isConflict= */ true);
         InstructionId id = new InstructionId(header.stream(), header.firstSequence() + position);
-        receipts.get(position).completeExceptionally(new ConflictException(id));
+        receipts.get(position).deliverError(new ConflictException(id));
       }
     }
   }
 
   void fail(Throwable error) {
-    receipts.forEach(receipt -> receipt.completeExceptionally(error));
+    receipts.forEach(receipt -> receipt.deliverError(error));
   }
 
   private void forEachUnresolved(Run run, LongConsumer action) {
@@ -323,9 +328,9 @@ final class PendingBundle implements SubmitFailover.QueuedBundle {
       boolean isOwnToken =
           receipt.getRetryToken().writerId() == header.writerId()
               && !receipt.getInstruction().isEmpty();
-      receipts.get(position).completeExceptionally(new ConflictException(receipt, isOwnToken));
+      receipts.get(position).deliverError(new ConflictException(receipt, isOwnToken));
     } else {
-      receipts.get(position).complete(receipt);
+      receipts.get(position).deliverReceipt(receipt);
     }
   }
 

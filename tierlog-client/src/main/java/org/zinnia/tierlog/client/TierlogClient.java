@@ -184,10 +184,12 @@ public final class TierlogClient implements AutoCloseable {
   }
 
   /**
-   * Repeats the submission that {@code token} names, through another replica than {@link #submit}
-   * uses. If the log already holds it, the receipt has the original index. The future fails with
-   * {@link ConflictException} if the log holds other bytes or another writer's instruction, with
-   * {@link RevokedException} after a recovery plan, and with {@link BufferFullException}.
+   * Repeats the submission that {@code token} names. If this client still has it pending, both get
+   * the same result and nothing is sent twice. Otherwise it goes through another replica than
+   * {@link #submit} uses. If the log already holds it, the receipt has the original index. The
+   * future fails with {@link ConflictException} if the log holds other bytes or another writer's
+   * instruction, with {@link RevokedException} after a recovery plan, and with {@link
+   * BufferFullException}.
    *
    * @throws IllegalArgumentException if the identifier is not of this client's streams, or is above
    *     its stream's next sequence
@@ -235,8 +237,8 @@ public final class TierlogClient implements AutoCloseable {
           instruction -> checkIntendedForLedger(instruction, firstToken::applicationId));
     }
     List<Bytes> copies = instructions.stream().map(Bytes::copy).toList();
-    List<CompletableFuture<Receipt>> receipts =
-        Stream.generate(CompletableFuture<Receipt>::new).limit(copies.size()).toList();
+    List<ReceiptFuture> receipts =
+        Stream.generate(ReceiptFuture::new).limit(copies.size()).toList();
     var _ =
         runWithoutTimeout(
                 () ->
@@ -255,10 +257,10 @@ public final class TierlogClient implements AutoCloseable {
                         }))
             .exceptionally(
                 error -> {
-                  receipts.forEach(receipt -> receipt.completeExceptionally(error));
+                  receipts.forEach(receipt -> receipt.deliverError(error));
                   return null;
                 });
-    return receipts;
+    return List.copyOf(receipts);
   }
 
   /**

@@ -3,7 +3,6 @@ package org.zinnia.tierlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -30,7 +29,7 @@ class PendingBundleTest {
               FakeCluster.createToken("0:0:0"),
               /* term= */ 0,
               List.of(Bytes.EMPTY),
-              List.of(new CompletableFuture<>()),
+              List.of(new ReceiptFuture()),
               owner);
 
       bundle.failBelowSequence(1, new PrunedHistoryException("0:0:0", 1));

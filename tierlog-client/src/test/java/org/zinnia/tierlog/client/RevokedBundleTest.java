@@ -122,10 +122,10 @@ class RevokedBundleTest extends ClientTestBase {
     TierlogClient client = connectFifoClient();
     FakeLog backup = cluster.copyLog();
     getOwnReplica().remainingRefusals.set(Integer.MAX_VALUE);
-    Bytes instruction = Bytes.encodeUtf8("loser");
-    Submission original = client.submit(instruction);
+    Submission original = client.submit(Bytes.encodeUtf8("loser"));
     cluster.commitBundle("0:0:0", "winner");
-    assertThatThrownBy(client.retry(original.retryToken(), instruction)::get)
+    // A retry with equal bytes would be attached, and the original would have its conflict too.
+    assertThatThrownBy(client.retry(original.retryToken(), Bytes.encodeUtf8("other"))::get)
         .hasCauseInstanceOf(ConflictException.class);
 
     cluster.resumeLog(backup, TERM, 0);
