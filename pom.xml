@@ -353,6 +353,12 @@
       <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- For tests/run. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
@@ -455,24 +461,13 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Less inlining and this collector save 40% of the CPU time; see journal/test-time.md. -->
-          <argLine>
-            --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-            -XX:MaxInlineLevel=5 -XX:FreqInlineSize=100 -XX:InlineSmallCode=700
-            -XX:+UseParallelGC -Xms1g -Xmn768m -XX:+UseTransparentHugePages
-            -XX:+UseCompactObjectHeaders
-          </argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/tests/jvm.options"</argLine>
           <!-- Lets -Dtest=NAME be combined with -am. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <properties>
             <configurationParameters>
-              jqwik.database = target/jqwik-database
-              jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.parallel.enabled = ${test.concurrent}
               junit.jupiter.execution.parallel.mode.default = ${test.methodMode}
-              junit.jupiter.execution.parallel.mode.classes.default = concurrent
-              junit.jupiter.execution.parallel.config.executor-service = worker_thread_pool
-              junit.jupiter.execution.parallel.config.strategy = fixed
               junit.jupiter.execution.parallel.config.fixed.parallelism = ${test.threadCount}
             </configurationParameters>
           </properties>
@@ -543,6 +538,22 @@
             </executions>
           </plugin>
           <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <!-- For tests/run. -->
+                <id>list-test-jars</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
             <groupId>com.diffplug.spotless</groupId>
             <artifactId>spotless-maven-plugin</artifactId>
             <executions>
@@ -573,6 +584,8 @@
                         <include>packaging/bin/tierlog</include>
                         <include>.ci/run</include>
                         <include>model/check</include>
+                        <include>planted-bugs/check</include>
+                        <include>tests/run</include>
                         <include>**/*.sh</include>
                       </includes>
                       <excludes>

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.Receipt;
@@ -46,6 +48,7 @@ import org.zinnia.tierlog.server.config.ReplicaKeyring;
 
 /** Bug 1048: all data directories are lost after a member's client key has been revoked. */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class CarriedChangesTest {
   private static final List<Integer> MEMBERS = List.of(0, 1, 2, 3);
 

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.lab.cluster.FileTrees;
 import org.zinnia.tierlog.protocol.cluster.Address;
@@ -17,6 +19,7 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 
 /** Bug 1412: the first peer that a new disk asks has the boundaries of a discarded log. */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class DiscardedBootstrapTest {
   private static final List<Integer> MEMBERS = List.of(0, 1, 2, 3);
   private static final int LIAR = 3;

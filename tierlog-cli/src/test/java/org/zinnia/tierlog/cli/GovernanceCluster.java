@@ -44,6 +44,7 @@ import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.config.ReplicaKeyring;
 import org.zinnia.tierlog.server.runtime.LogFormat;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 
 /** Replicas in this JVM, each with a directory of its own, and the commands that govern them. */
 final class GovernanceCluster implements AutoCloseable {
@@ -51,8 +52,7 @@ final class GovernanceCluster implements AutoCloseable {
   static final long OPENING_BALANCE = 1000;
   private static final int FOUNDER_COUNT = 4;
 
-  /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  private static final String HOST = "127.0.0.2";
+  private final String host = LoopbackHosts.chooseHost();
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -115,9 +115,9 @@ final class GovernanceCluster implements AutoCloseable {
   }
 
   Address findFreeAddress() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(host))) {
       return usedPorts.add(socket.getLocalPort())
-          ? new Address(HOST, socket.getLocalPort())
+          ? new Address(host, socket.getLocalPort())
           : findFreeAddress();
     }
   }

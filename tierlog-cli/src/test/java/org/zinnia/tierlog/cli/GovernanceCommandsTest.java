@@ -28,6 +28,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -61,6 +63,7 @@ import org.zinnia.tierlog.server.config.StagedBuild;
  * disks.
  */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT)
 class GovernanceCommandsTest {
   @TempDir Path directory;
   private GovernanceCluster cluster;

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.client.Receipt;
@@ -42,6 +44,7 @@ import tools.jackson.databind.JsonNode;
  * What users see once governance has set a retention period, with real replicas, commands and
  * gateways.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RetentionCommandsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int RETENTION_S = 12;

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 
 /** A SeaweedFS process on loopback with one bucket. The first use installs it from conda-forge. */
 public final class SeaweedServer implements AutoCloseable {
@@ -25,8 +26,7 @@ public final class SeaweedServer implements AutoCloseable {
 
   private static final String VERSION = "4.18";
 
-  /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  private static final String HOST = "127.0.0.2";
+  private static final String HOST = LoopbackHosts.chooseHost();
 
   private final Process process;
   private final Path s3File;

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Runs the commands of a guide as one script. */
 final class GuideScript {
@@ -52,7 +53,7 @@ final class GuideScript {
                 "TMPDIR",
                 directory.toString(),
                 "LOCAL_REPOSITORY",
-                System.getProperty("localRepository"),
+                findLocalRepository(),
                 "JAVA_HOME",
                 System.getProperty("java.home"),
                 "TIERLOG_JAVA_OPTIONS",
@@ -69,6 +70,12 @@ final class GuideScript {
         .isZero();
     // Maven 3.8 writes a colour reset even in batch mode.
     return Files.readString(output).replace("\u001b[0m", "");
+  }
+
+  /** Returns the Maven repository that holds this JVM's copy of JUnit. */
+  private static String findLocalRepository() {
+    String jar = Test.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    return jar.substring(0, jar.lastIndexOf("/org/junit/"));
   }
 
   static String extractBlocks(String markdown, String language) {

@@ -31,14 +31,14 @@ import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 
 /** The key files and genesis file of four members on loopback. */
 public final class TestCluster {
   public static final int MEMBER_COUNT = 4;
   public static final Crypto CRYPTO = new Crypto(new BlstScheme(), new NativeEd25519Scheme());
 
-  /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  public static final String HOST = "127.0.0.2";
+  public static final String HOST = LoopbackHosts.chooseHost();
 
   private final Path directory;
   private final Epoch epoch;

@@ -30,6 +30,7 @@ import org.zinnia.tierlog.runtime.jar.ApplicationDirectory;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 
 /** Writes the keys, the genesis and the settings of a new lab. It starts nothing. */
 public final class LabCreator {
@@ -138,7 +139,7 @@ public final class LabCreator {
   /** The settings come last: they mark the directory as a complete lab. */
   private void writeFiles(Path root) throws IOException {
     List<String> hosts =
-        options.hosts().isEmpty() ? List.of(chooseLoopbackAddress()) : options.hosts();
+        options.hosts().isEmpty() ? List.of(LoopbackHosts.chooseHost()) : options.hosts();
     int basePort = chooseBasePort(hosts.getFirst());
     Crypto crypto = Crypto.createNative();
     List<Member> members =
@@ -177,14 +178,6 @@ public final class LabCreator {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  /**
-   * Each lab has its own address in 127.0.0.0/8, so no other lab takes its ports while it is down.
-   */
-  private static String chooseLoopbackAddress() {
-    return "127.%d.%d.%d"
-        .formatted(RANDOM.nextInt(1, 255), RANDOM.nextInt(256), RANDOM.nextInt(1, 255));
   }
 
   private int chooseBasePort(String host) throws IOException {

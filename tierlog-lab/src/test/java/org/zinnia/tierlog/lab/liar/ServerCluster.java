@@ -49,6 +49,7 @@ import org.zinnia.tierlog.server.config.DataDirectory;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 import org.zinnia.tierlog.storage.Disk;
 
 /** Four {@link ReplicaServer}s in this JVM, with real sockets, files, keys and certificates. */
@@ -56,8 +57,7 @@ final class ServerCluster implements LiarEnvironment, AutoCloseable {
   static final List<Integer> HONEST_MEMBERS = List.of(0, 1, 2);
   static final int LIAR = 3;
 
-  /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  private static final String HOST = "127.0.0.2";
+  private static final String HOST = LoopbackHosts.chooseHost();
 
   private static final Crypto CRYPTO = Crypto.createNative();
   private static final Duration TIMEOUT = Duration.ofSeconds(90);

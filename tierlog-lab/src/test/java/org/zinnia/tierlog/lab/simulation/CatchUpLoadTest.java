@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
 import org.zinnia.tierlog.ordering.block.TopLayer;
 
 /** Slow machines catch up with a busy log. */
+@Tag("slow")
 class CatchUpLoadTest {
   private static final int MEMBER_COUNT = 28;
   private static final List<Integer> SLOW_MEMBERS = List.of(14, 16, 22, 23, 26);

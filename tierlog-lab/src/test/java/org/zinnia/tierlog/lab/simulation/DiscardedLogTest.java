@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,7 @@ import org.zinnia.tierlog.storage.memory.MemoryDisk;
  * Bugs 102, 132 and 136: member 3 keeps presenting a log that a plan has discarded. The runs have
  * no invariants, since the plan gives up saved instructions.
  */
+@Tag("slow")
 class DiscardedLogTest {
   private static final int TIMEOUT_MS = 60_000;
   private static final int DISCARDED_BLOCKS = 200;

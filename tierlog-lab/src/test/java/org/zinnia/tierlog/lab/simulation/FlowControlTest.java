@@ -2,6 +2,7 @@ package org.zinnia.tierlog.lab.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -39,6 +40,7 @@ class FlowControlTest {
   @ParameterizedTest
   @CsvSource({"2, 1", "5, 1", "5, 2", "5, 3", "5, 4", "5, 5", "5, 6"})
   @Execution(value = ExecutionMode.SAME_THREAD, reason = "each run needs over 2 GB of heap")
+  @Tag("slow")
   void overloadCostsNoThroughputAndFairMembersSkipTheBacklog(int loadFactor, long seed) {
     LoadScenario scenario =
         createScenario(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.DisseminationMessage;
@@ -62,6 +63,7 @@ class LeaderTransferTest {
   }
 
   @Test
+  @Tag("slow")
   void liarsThatOwnTheLeaderRegionGetTheLeadEverLessOften() {
     startCluster(SPEC);
     liars = centralMembers;

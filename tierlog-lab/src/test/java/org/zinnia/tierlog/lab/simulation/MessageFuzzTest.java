@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.lab.liar.MessageSchema;
 import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
@@ -11,6 +12,7 @@ import org.zinnia.tierlog.protocol.codec.MutationFuzzer;
  * No message from a peer stops a replica. The system property {@code tierlog.fuzzScale} multiplies
  * the number of seeds, and {@code tierlog.fuzzSeed} sets the first.
  */
+@Tag("slow")
 class MessageFuzzTest {
   @Test
   void replicasKeepCommittingUnderMutantsOfEveryMessageTypeAndField() {

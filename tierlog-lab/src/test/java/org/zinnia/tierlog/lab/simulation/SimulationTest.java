@@ -14,11 +14,12 @@ import org.zinnia.tierlog.server.ServerHooks;
 
 class SimulationTest {
   private static final int SAMPLE_SIZE = 250;
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Test
   void everyInvariantHoldsInASampleOfSeeds() throws InterruptedException {
     Campaign.Summary summary =
-        new Campaign(Scenario.Overrides.NONE, null).runSeeds(1, SAMPLE_SIZE, 2);
+        new Campaign(Scenario.Overrides.NONE, null).runSeeds(1, SAMPLE_SIZE, THREAD_COUNT);
 
     assertThat(summary.failures())
         .as("replay with: tierlog simulate --trace --seed SEED")

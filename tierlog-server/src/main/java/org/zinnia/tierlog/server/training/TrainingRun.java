@@ -23,11 +23,11 @@ import org.zinnia.tierlog.server.config.MemberProfile;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 import org.zinnia.tierlog.server.monitoring.MonitoringServer;
 import org.zinnia.tierlog.server.runtime.Logging;
+import org.zinnia.tierlog.server.runtime.LoopbackHosts;
 
 /** Runs the {@link TrainingLoad} on the loopback interface. Its argument is a scratch directory. */
 public final class TrainingRun {
-  /** Outgoing connections take their ports on 127.0.0.1, so they cannot take one chosen here. */
-  private static final String HOST = "127.0.0.2";
+  private static final String HOST = LoopbackHosts.chooseHost();
 
   private static final long OPENING_BALANCE = 1_000_000;
 
