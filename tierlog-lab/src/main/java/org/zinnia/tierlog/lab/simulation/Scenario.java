@@ -74,7 +74,7 @@ public record Scenario(
           /* hasObservers= */ false);
     }
 
-    /** Creates overrides for {@link ClusterSpec#DEFAULT_PROTOCOL_VERSION}. */
+    /** Creates overrides for the latest protocol version. */
     public Overrides(
         @Nullable Integer memberCount,
         @Nullable Integer committeeCount,
@@ -91,14 +91,14 @@ public record Scenario(
           hasDiskLoss,
           hasRetention,
           hasObservers,
-          ClusterSpec.DEFAULT_PROTOCOL_VERSION);
+          ProtocolVersion.LATEST);
     }
 
     public Overrides {
       Checks.checkRange(
           "protocol version",
           protocolVersion,
-          ClusterSpec.DEFAULT_PROTOCOL_VERSION,
+          ProtocolVersion.APPLICATIONS,
           ProtocolVersion.LATEST);
       if (memberCount != null) {
         Checks.checkRange("member count", memberCount, Limits.MIN_MEMBERS, Limits.MAX_MEMBERS);

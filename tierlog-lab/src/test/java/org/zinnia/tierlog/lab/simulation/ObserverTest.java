@@ -372,7 +372,8 @@ class ObserverTest {
 
   /** Bug 1178. */
   @Test
-  void aSecondPlanResumesFromABoundaryThatPromotesALostDisk() {
+  void aSecondPlanResumesFromABoundaryThatPromotesALostDiskInVersion4() {
+    spec = spec.withProtocolVersion(4);
     assertThat(resumeFromUncommittedSwitch(2)).isTrue();
   }
 

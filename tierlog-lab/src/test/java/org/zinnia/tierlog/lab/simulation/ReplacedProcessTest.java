@@ -42,7 +42,7 @@ class ReplacedProcessTest {
   private static final int STALL_MS = 10_000;
 
   private Cluster cluster;
-  private int protocolVersion = ClusterSpec.DEFAULT_PROTOCOL_VERSION;
+  private int protocolVersion = ProtocolVersion.LATEST;
 
   /** The engines whose messages the members' first hosts drop. */
   private Predicate<EngineId> isDropped = _ -> false;

@@ -7,6 +7,7 @@ import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.cluster.NodeIds;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.replica.sync.SyncOptions;
 import org.zinnia.tierlog.server.ServerHooks;
 import org.zinnia.tierlog.storage.StoreOptions;
@@ -26,12 +27,6 @@ public record ClusterSpec(
     SyncOptions syncOptions,
     List<MachineSpec> machines,
     int protocolVersion) {
-
-  /**
-   * The cluster id covers the protocol version, and so decides what each seed runs. Tests that name
-   * no version keep their scenarios under this one.
-   */
-  public static final int DEFAULT_PROTOCOL_VERSION = 4;
 
   /**
    * One machine.
@@ -55,7 +50,7 @@ public record ClusterSpec(
         IntStream.range(0, memberCount)
             .mapToObj(member -> new MachineSpec(member, ServerHooks.NONE, true))
             .toList(),
-        DEFAULT_PROTOCOL_VERSION);
+        ProtocolVersion.LATEST);
   }
 
   public ClusterSpec withEpochDurationMs(long durationMs) {
