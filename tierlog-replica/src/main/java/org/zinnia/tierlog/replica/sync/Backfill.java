@@ -45,9 +45,6 @@ public final class Backfill {
   /** Bounds the time for which a restore from the own disk holds the protocol thread. */
   private static final int SALVAGED_BLOCKS_PER_POLL = 16;
 
-  /** A range gives way to the next after this many rounds of requests without progress. */
-  private static final int MAX_STALLED_ROUNDS = 2;
-
   /** Each attempt downloads a whole state, so one that fails is not repeated at once. */
   private static final int REBUILD_RETRY_TIMEOUTS = 64;
 
@@ -500,9 +497,9 @@ public final class Backfill {
         .toList();
   }
 
+  /** Returns whether every peer has been asked in vain. A later sweep asks each again. */
   private boolean isStalled() {
-    return requestsSinceProgress
-        > MAX_STALLED_ROUNDS * epochs.getLatestEpoch().getConfiguration().memberships().size();
+    return requestsSinceProgress > epochs.getLatestEpoch().getConfiguration().memberships().size();
   }
 
   private long getTimeoutMs() {
