@@ -17,6 +17,8 @@ import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
 import org.zinnia.tierlog.lab.simulation.invariant.StatesAgree;
@@ -59,6 +61,10 @@ class RetroactiveUpgradeTest {
     }
   }
 
+  private static ApplicationSpec createSpec(long code) {
+    return new ApplicationSpec(Map.of(), new Hash(code, 0, 0, 0), true);
+  }
+
   private static void upgradeTo(SnapshotCluster run, int code) {
     Epoch epoch = run.cluster.getLatestEpoch();
     Configuration current = epoch.getConfiguration();
@@ -71,7 +77,7 @@ class RetroactiveUpgradeTest {
             1,
             current.parameters(),
             null,
-            new ApplicationSpec(Map.of(), new Hash(code, 0, 0, 0), true));
+            createSpec(code));
     GovernanceRecord record =
         new SimulatedGovernance(run.cluster)
             .signProposal(epoch, proposal, epoch.getValidators().getQuorum());
@@ -114,18 +120,44 @@ class RetroactiveUpgradeTest {
         RetroactiveUpgrade.listUpgrades(absent.getLog().getBoundaries());
     Set<Long> codes = new TreeSet<>();
     for (long height = 1; height <= endHeight; height++) {
-      long expected =
+      long version =
           height >= upgrades.get(1).firstHeight()
               ? 102
               : height >= upgrades.get(0).firstHeight() ? 101 : 0;
-      for (byte code : SnapshotCluster.getOutcomes(absent).readOutcomes(height).toArray()) {
-        assertThat(code < 100 ? 0L : code)
-            .as("the version at height %d", height)
-            .isEqualTo(expected);
-        codes.add(expected);
+      CommittedBlock block = absent.getLog().readBlock(height);
+      Configuration recorded =
+          run.cluster.getEpoch(block.getCheckpoint().epoch()).getConfiguration();
+      byte[] outcomes = SnapshotCluster.getOutcomes(absent).readOutcomes(height).toArray();
+      int offset = 0;
+      for (StoredRun stored : block.runs()) {
+        long expected = computeOutcome(stored.run().bundle().applicationId(), version, recorded);
+        for (int count = 0; count < stored.run().getInstructionCount(); count++) {
+          int code = Byte.toUnsignedInt(outcomes[offset++]);
+          boolean isOfLedger = code < 100 && code != OutcomeCode.WRONG_APPLICATION.code();
+          assertThat(isOfLedger ? 0L : code)
+              .as("the version at height %d", height)
+              .isEqualTo(expected);
+          codes.add(expected);
+        }
       }
+      assertThat(outcomes).hasSize(offset);
     }
     assertThat(codes).contains(0L, 102L);
+  }
+
+  /**
+   * Returns {@code version}, which is 0 for the ledger, if that executes a bundle that names {@code
+   * applicationId}. A jar executes its own bundles, and those of the jar that it corrects.
+   */
+  private static long computeOutcome(long applicationId, long version, Configuration recorded) {
+    boolean namesLedger = applicationId == recorded.computeApplicationId(ApplicationSpec.DEFAULT);
+    boolean isExecuted =
+        version == 0
+            ? namesLedger
+            : !namesLedger
+                && (applicationId == recorded.computeApplicationId()
+                    || applicationId == recorded.computeApplicationId(createSpec(version)));
+    return isExecuted ? version : OutcomeCode.WRONG_APPLICATION.code();
   }
 
   @ParameterizedTest
