@@ -9,7 +9,7 @@ trap './tierlog lab down --dir "$lab" && rm -r "$lab"' EXIT
 
 ./tierlog lab up --dir "$lab" --members 9 --committees 2 --network networks/continental.json
 keys=$lab/replicas/5/keys
-./tierlog keygen --from "$keys" --dir "$keys.next" --rotate replica
+./tierlog keygen --plain --from "$keys" --dir "$keys.next" --rotate replica
 ./tierlog submit --lab "$lab" --member 0 --from 0:0 --to 1:0 --amount 1 --receipts "$lab/earlier"
 ./tierlog governance propose --lab "$lab" --out "$lab/proposal.json" --remove-member 3 \
   --update-member "5=$keys.next/member.json"

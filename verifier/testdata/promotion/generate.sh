@@ -16,7 +16,7 @@ write_receipt() {
 
 ./tierlog lab up --dir "$lab" --members 4 --base-port $((port + 2))
 mkdir "$lab/joiner"
-./tierlog keygen --dir "$lab/joiner/keys" --name joiner --region local --accounts 1 \
+./tierlog keygen --plain --dir "$lab/joiner/keys" --name joiner --region local --accounts 1 \
   --opening-balance 0 --peer-address "127.0.0.1:$port" --client-address "127.0.0.1:$((port + 1))"
 ./tierlog governance propose --lab "$lab" --out "$lab/proposal.json" \
   --add-member "$lab/joiner/keys/member.json"

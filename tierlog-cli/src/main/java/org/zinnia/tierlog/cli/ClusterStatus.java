@@ -41,6 +41,7 @@ record ClusterStatus(
   private static final long MAX_LAG_MS = HealthChecks.MAX_COMMIT_AGE_MS;
 
   static final String ACTIVE = "active";
+  static final String RECOVERING = "recovering";
   private static final String BACKFILLING = "backfilling";
   private static final String SLOW_DISK = "slow_disk";
   private static final String LANE_RECOVERING = "lane_recovering";
@@ -230,7 +231,7 @@ record ClusterStatus(
     long lagMs = computeLagMs(answer, clockOffsetMs);
     String state = ACTIVE;
     if (!response.getActive()) {
-      state = "recovering";
+      state = RECOVERING;
     } else if (height == 0 || lagMs > MAX_LAG_MS) {
       state = "behind";
     } else if (!response.getLaneActive()) {

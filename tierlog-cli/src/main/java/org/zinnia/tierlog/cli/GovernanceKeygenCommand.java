@@ -16,6 +16,7 @@ final class GovernanceKeygenCommand implements Callable<Integer> {
   record Result(String privateKeyFile, String publicKeyFile) {}
 
   @Mixin Output output = new Output();
+  @Mixin KeyProtectionOption protection = new KeyProtectionOption();
 
   @Option(
       names = "--dir",
@@ -26,6 +27,7 @@ final class GovernanceKeygenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    protection.checkProtection();
     KeyGenerator.generateGovernanceKey(directory, Crypto.createNative());
     Result result =
         new Result(

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.protocol.cluster.MemberDescriptor;
 import org.zinnia.tierlog.protocol.cluster.MemberDescriptorFile;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
-import org.zinnia.tierlog.protocol.crypto.Passphrase;
 import org.zinnia.tierlog.server.config.KeyChange;
 import org.zinnia.tierlog.server.config.KeyGenerator;
 import org.zinnia.tierlog.server.config.MemberProfile;
@@ -29,11 +28,7 @@ import picocli.CommandLine.Option;
 /** {@code tierlog keygen}. */
 @Command(
     name = "keygen",
-    description = "Create a member's private keys and its signed public descriptor.",
-    footer =
-        "%nThe keys are encrypted if "
-            + Passphrase.FILE_VARIABLE
-            + " names a file with a passphrase.")
+    description = "Create a member's private keys and its signed public descriptor.")
 final class KeygenCommand implements Callable<Integer> {
   private static final int DEFAULT_ACCOUNT_COUNT = 1000;
 
@@ -46,6 +41,7 @@ final class KeygenCommand implements Callable<Integer> {
   record Result(String name, String descriptorFile, String fingerprint) {}
 
   @Mixin Output output = new Output();
+  @Mixin KeyProtectionOption protection = new KeyProtectionOption();
 
   @Option(
       names = "--dir",
@@ -134,6 +130,7 @@ final class KeygenCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    protection.checkProtection();
     Checks.checkArgument(
         !isObserver
             || (accountCount == null

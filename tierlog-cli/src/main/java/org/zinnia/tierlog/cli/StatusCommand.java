@@ -192,7 +192,9 @@ final class StatusCommand implements Callable<Integer> {
                 status.activeCount(),
                 status.replicas().size(),
                 status.quorum(),
-                status.spareCount() < 0 ? "NO QUORUM" : status.spareCount() + " spare"),
+                status.spareCount() < 0
+                    ? "NO QUORUM" + formatRecoveryHint(status)
+                    : status.spareCount() + " spare"),
         "",
         lanes.formatText(),
         listsActive
@@ -200,6 +202,14 @@ final class StatusCommand implements Callable<Integer> {
                     .anyMatch(row -> !row.state().equals(ClusterStatus.ACTIVE))
             ? replicas.formatText()
             : "");
+  }
+
+  /** Replicas that run but stay recovering have lost their data or their high-water marks. */
+  private static String formatRecoveryHint(ClusterStatus status) {
+    return status.replicas().stream().anyMatch(row -> row.state().equals(ClusterStatus.RECOVERING))
+        ? "\n          If replicas stay recovering, too few may have a trusted disk. Their logs say why,"
+            + "\n          and 'tierlog recovery propose' tells whether the log needs a recovery plan."
+        : "";
   }
 
   private static String formatLearners(List<ClusterStatus.Learner> learners) {

@@ -27,7 +27,7 @@ class ClientKeyRotationTest {
         List.of("--rotate client", "--retire-client-keys", "--rotate client", "--rotate replica")) {
       clientKeys.add(Files.readString(keys.resolve("client.key")));
       Path next = Path.of(keys + ".next");
-      runCommand("keygen --from %s --dir %s %s", keys, next, change).assertSuccess();
+      runCommand("keygen --plain --from %s --dir %s %s", keys, next, change).assertSuccess();
       keys = next;
     }
 
@@ -43,9 +43,10 @@ class ClientKeyRotationTest {
     Path keys = generateKeys();
     Files.delete(keys.resolve("client.key"));
 
-    runCommand("keygen --from %s --dir %s.next --rotate client", keys, keys)
+    runCommand("keygen --plain --from %s --dir %s.next --rotate client", keys, keys)
         .assertInvalidInput("client.key");
-    runCommand("keygen --from %s --dir %s.next --rotate replica", keys, keys).assertSuccess();
+    runCommand("keygen --plain --from %s --dir %s.next --rotate replica", keys, keys)
+        .assertSuccess();
   }
 
   /** Bug 203. */
@@ -54,7 +55,8 @@ class ClientKeyRotationTest {
     Path keys = generateKeys();
     List<Path> names = new ArrayList<>();
     for (int rotation = 0; rotation < 2; rotation++) {
-      runCommand("keygen --from %s --dir %s.next --rotate client", keys, keys).assertSuccess();
+      runCommand("keygen --plain --from %s --dir %s.next --rotate client", keys, keys)
+          .assertSuccess();
       keys = Path.of(keys + ".next");
       try (DirectoryStream<Path> files = Files.newDirectoryStream(keys, "previous-client-*")) {
         for (Path file : files) {
@@ -70,7 +72,7 @@ class ClientKeyRotationTest {
   private Path generateKeys() {
     Path keyDirectory = directory.resolve("keys");
     runCommand(
-            "keygen --dir %s --name a --region b --peer-address a:1 --client-address a:2",
+            "keygen --plain --dir %s --name a --region b --peer-address a:1 --client-address a:2",
             keyDirectory)
         .assertSuccess();
     return keyDirectory;

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
@@ -129,6 +130,35 @@ class FoundingCommandsTest {
   void keygenWritesNothingForInvalidOptions(String options, String expectedMessage) {
     runKeygen("e", options).assertInvalidInput(expectedMessage);
     assertThat(directory.resolve("e")).doesNotExist();
+  }
+
+  /** Bug 1506. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "keygen --name a --region b --peer-address a:1 --client-address a:2",
+        "governance keygen"
+      })
+  void keygenWritesUnencryptedKeysOnlyOnRequest(String command, @TempDir Path root)
+      throws IOException {
+    Path keys = root.resolve("keys");
+    Path passphrase = Files.writeString(root.resolve("passphrase"), "twelve characters or more");
+
+    runCommand("%s --dir %s", command, keys).assertInvalidInput("or pass --plain");
+    ScopedValue.where(Passphrase.FILE, passphrase.toString())
+        .run(
+            () -> {
+              runCommand("%s --plain --dir %s", command, keys)
+                  .assertInvalidInput("--plain excludes");
+              assertThat(keys).doesNotExist();
+              runCommand("%s --dir %s", command, keys).assertSuccess();
+            });
+
+    try (Stream<Path> files = Files.list(keys)) {
+      assertThat(files.filter(file -> file.toString().endsWith(".key")))
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file).content().startsWith("tierlog-key/2 "));
+    }
   }
 
   @Test
@@ -370,7 +400,7 @@ class FoundingCommandsTest {
 
   private CommandResult runKeygen(String keyDirectory, String options) {
     return runCommand(
-        "keygen --dir %s --region east %s",
+        "keygen --plain --dir %s --region east %s",
         directory.resolve(keyDirectory), options.replace("DIRECTORY", directory.toString()));
   }
 

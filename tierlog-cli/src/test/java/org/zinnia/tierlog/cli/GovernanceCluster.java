@@ -148,7 +148,8 @@ final class GovernanceCluster implements AutoCloseable {
             null,
             bootstrap,
             ReplicaConfig.MAX_SEGMENT_MIB,
-            List.of());
+            List.of(),
+            null);
     ServerHooks hooks =
         new ServerHooks() {
           @Override
@@ -276,7 +277,7 @@ final class GovernanceCluster implements AutoCloseable {
   void updateMember(int member, String keygenOptions) throws IOException {
     Path keys = getKeyDirectory(member);
     Path next = ReplicaKeyring.resolveNextDirectory(keys);
-    CommandResult.runCommand("keygen --from %s --dir %s %s", keys, next, keygenOptions)
+    CommandResult.runCommand("keygen --plain --from %s --dir %s %s", keys, next, keygenOptions)
         .assertSuccess();
     applyChanges("--update-member %d=%s/member.json".formatted(member, next));
     FileTrees.deleteTree(keys);

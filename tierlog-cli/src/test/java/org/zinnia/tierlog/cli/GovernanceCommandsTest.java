@@ -498,7 +498,7 @@ class GovernanceCommandsTest {
   private String prepareRotation(int member) {
     Path keys = cluster.getKeyDirectory(member);
     Path next = ReplicaKeyring.resolveNextDirectory(keys);
-    CommandResult.runCommand("keygen --from %s --dir %s --rotate replica", keys, next)
+    CommandResult.runCommand("keygen --plain --from %s --dir %s --rotate replica", keys, next)
         .assertSuccess();
     return "--update-member %d=%s/member.json".formatted(member, next);
   }
@@ -613,7 +613,8 @@ class GovernanceCommandsTest {
   void aRotationWaitsForTheNewKeysIfTheQuorumNeedsTheirReplica() throws Exception {
     Path otherKeys = directory.resolve("other-keys");
     CommandResult.runCommand(
-            "keygen --from %s --dir %s --rotate replica", cluster.getKeyDirectory(0), otherKeys)
+            "keygen --plain --from %s --dir %s --rotate replica",
+            cluster.getKeyDirectory(0), otherKeys)
         .assertSuccess();
     cluster.stopReplica(3);
     Path proposal = cluster.propose("--update-member 0=" + otherKeys + "/member.json");
@@ -630,7 +631,8 @@ class GovernanceCommandsTest {
   void aReplicaWhoseKeysWereReplacedSaysSoWhenItStopsAndWhenItStarts() throws Exception {
     Path otherKeys = directory.resolve("other-keys");
     CommandResult.runCommand(
-            "keygen --from %s --dir %s --rotate replica", cluster.getKeyDirectory(0), otherKeys)
+            "keygen --plain --from %s --dir %s --rotate replica",
+            cluster.getKeyDirectory(0), otherKeys)
         .assertSuccess();
 
     cluster.applyChanges("--update-member 0=" + otherKeys + "/member.json");

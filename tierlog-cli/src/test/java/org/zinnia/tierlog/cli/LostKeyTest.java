@@ -69,7 +69,7 @@ class LostKeyTest {
 
   private CommandResult updateKeys(String options) {
     return CommandResult.runCommand(
-        "keygen --from %s --dir %s %s",
+        "keygen --plain --from %s --dir %s %s",
         directory.resolve("keys"), directory.resolve("keys.next"), options);
   }
 

@@ -64,7 +64,7 @@ class ObserverPlanTest {
     planFile = directory.resolve("plan.json");
     Path keys = cluster.getKeyDirectory(OBSERVER);
     CommandResult.runCommand(
-            "keygen --observer --dir %s --name observer --region local --peer-address %s --client-address %s",
+            "keygen --plain --observer --dir %s --name observer --region local --peer-address %s --client-address %s",
             keys, cluster.findFreeAddress(), cluster.findFreeAddress())
         .assertSuccess();
     runClient("observer add", keys + "/member.json").assertSuccess();

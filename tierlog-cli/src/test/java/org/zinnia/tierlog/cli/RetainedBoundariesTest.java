@@ -50,7 +50,8 @@ class RetainedBoundariesTest extends ClientCommandsTestBase {
             null,
             null,
             ReplicaConfig.MAX_SEGMENT_MIB,
-            List.of());
+            List.of(),
+            null);
     EpochChain epochs = EpochOptions.createChain(cluster.getGenesis()).copy();
     epochs.addVerifiedBoundaries(boundaries);
     RetainedBoundaries.open(config, epochs).close();

@@ -90,7 +90,7 @@ class SwitchedSitePlanTest {
   /** Returns the descriptor file. */
   private Path generateKeys(int site, String name, Address clientAddress) throws IOException {
     CommandResult.runCommand(
-            "keygen --observer --dir %s --name %s --region local --peer-address %s --client-address %s",
+            "keygen --plain --observer --dir %s --name %s --region local --peer-address %s --client-address %s",
             cluster.getKeyDirectory(site), name, cluster.findFreeAddress(), clientAddress)
         .assertSuccess();
     return cluster.getKeyDirectory(site).resolve("member.json");

@@ -14,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.lab.cluster.ProcessId;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.Passphrase;
 import org.zinnia.tierlog.protocol.json.Json;
 import org.zinnia.tierlog.storage.FileDisk;
 import org.zinnia.tierlog.storage.SegmentStore;
@@ -29,6 +31,7 @@ final class Bank implements AutoCloseable {
   private final OperatorGuide guide;
   private final int member;
   private final Path directory;
+  private final Path passphraseFile;
   private final Map<String, String> variables;
   private Process replica;
 
@@ -44,7 +47,10 @@ final class Bank implements AutoCloseable {
     this.member = member;
     String name = "bank-%03d".formatted(member);
     directory = Files.createDirectory(parentDirectory.resolve(name));
+    // All hosts share it, since some tests copy a key from one to another.
+    passphraseFile = parentDirectory.resolve("passphrase");
     variables = new HashMap<>(environment);
+    variables.put(Passphrase.FILE_VARIABLE, passphraseFile.toString());
     variables.putAll(
         Map.of(
             "NAME",
@@ -59,6 +65,9 @@ final class Bank implements AutoCloseable {
             resolveFile("data").toString(),
             "MEMBER",
             Integer.toString(member)));
+    if (Files.notExists(passphraseFile)) {
+      runBlock("Create a passphrase");
+    }
   }
 
   int getMember() {
@@ -79,7 +88,7 @@ final class Bank implements AutoCloseable {
     String prelude = guide.markUsed(heading) ? "" : CommandInterceptor.SHELL_FUNCTION;
     try {
       Process shell = createShell(prelude + guide.getBlock(heading)).start();
-      String output = CommandInterceptor.readOutput(shell, directory);
+      String output = CommandInterceptor.readOutput(shell, directory, passphraseFile);
       assertThat(shell.onExit().join().exitValue())
           .as("'%s' at member %d:%n%s", heading, member, output)
           .isZero();
@@ -127,7 +136,7 @@ final class Bank implements AutoCloseable {
   /** Runs a command that is not in the guide, and returns its output. */
   String runCommand(String command, int expectedExitCode) throws IOException {
     Process shell = createShell(command).start();
-    String output = CommandInterceptor.readOutput(shell, directory);
+    String output = CommandInterceptor.readOutput(shell, directory, passphraseFile);
     assertThat(shell.onExit().join().exitValue()).as(output).isEqualTo(expectedExitCode);
     return output;
   }
@@ -175,12 +184,20 @@ final class Bank implements AutoCloseable {
     }
   }
 
+  Bytes readKey(KeyFile.Kind kind) throws IOException {
+    return ScopedValue.where(Passphrase.FILE, passphraseFile.toString())
+        .call(() -> KeyFile.read(kind.resolveFile(resolveKeyDirectory(kind)), kind));
+  }
+
+  private Path resolveKeyDirectory(KeyFile.Kind kind) {
+    return resolveFile(kind == KeyFile.Kind.GOVERNANCE ? "offline" : "keys");
+  }
+
   private List<String> readSecrets() throws IOException {
     List<String> secrets = new ArrayList<>();
     for (KeyFile.Kind kind : KeyFile.Kind.values()) {
-      Path keyDirectory = resolveFile(kind == KeyFile.Kind.GOVERNANCE ? "offline" : "keys");
-      if (Files.isDirectory(keyDirectory)) {
-        secrets.add(KeyFile.read(kind.resolveFile(keyDirectory), kind).toHex());
+      if (Files.isDirectory(resolveKeyDirectory(kind))) {
+        secrets.add(readKey(kind).toHex());
       }
     }
     return secrets;

@@ -171,10 +171,7 @@ class ObserverGuideTest {
   private static void assertReadIsRefused(Bank host, int caller, int replica, String cause)
       throws IOException {
     Crypto crypto = Crypto.createNative();
-    Signer key =
-        crypto
-            .ed25519()
-            .createSigner(KeyFile.read(host.resolveFile("keys/client.key"), KeyFile.Kind.CLIENT));
+    Signer key = crypto.ed25519().createSigner(host.readKey(KeyFile.Kind.CLIENT));
     try (ClientContext context =
         new ClientContext(GenesisFile.read(host.resolveFile("genesis.json")), crypto, 1)) {
       assertThat(BoundaryFetcher.fetchFromQuorum(context.getEpochs())).isTrue();

@@ -49,10 +49,7 @@ final class PaymentLoad implements AutoCloseable {
         new ClientContext(
             GenesisFile.read(banks.getFirst().resolveFile("genesis.json")), crypto, 2);
     for (Bank bank : banks) {
-      Signer key =
-          crypto
-              .ed25519()
-              .createSigner(KeyFile.read(bank.resolveFile("keys/client.key"), KeyFile.Kind.CLIENT));
+      Signer key = crypto.ed25519().createSigner(bank.readKey(KeyFile.Kind.CLIENT));
       clients.put(bank.getMember(), context.newClient(bank.getMember(), key).connect().join());
     }
     lastReceiptNs = System.nanoTime();

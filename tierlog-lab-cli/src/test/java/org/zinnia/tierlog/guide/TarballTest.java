@@ -27,6 +27,7 @@ class TarballTest {
                 Tarball.getHome() + "/bin/tierlog",
                 "governance",
                 "keygen",
+                "--plain",
                 "--dir",
                 directory.toString())
             .redirectErrorStream(true);

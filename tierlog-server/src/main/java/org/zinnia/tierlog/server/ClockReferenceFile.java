@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.server.config.ClockReferencePaths;
-import org.zinnia.tierlog.server.config.MarkFile;
+import org.zinnia.tierlog.server.config.MarkDirectories;
 import org.zinnia.tierlog.server.config.ReplicaConfig;
 
 /**
@@ -51,7 +51,8 @@ public final class ClockReferenceFile {
     Files.deleteIfExists(config.dataDirectory().resolve(ClockReferencePaths.LEGACY_NAME));
     try (DirectoryStream<Path> files =
         Files.newDirectoryStream(
-            MarkFile.selectDirectory(config), ClockReferencePaths.getNamePrefix(config) + "*")) {
+            MarkDirectories.selectDirectory(config),
+            ClockReferencePaths.getNamePrefix(config) + "*")) {
       for (Path file : files) {
         Files.deleteIfExists(file);
       }

@@ -207,7 +207,7 @@ class ApplicationLabTest {
     runClient("read", "--balance 0:0").assertInvalidInput("needs the built-in ledger");
     Path newcomer = directory.resolve("newcomer");
     runCommand(
-            "keygen --dir %s --name %s --region local --peer-address 127.0.0.2:1 --client-address 127.0.0.2:2",
+            "keygen --plain --dir %s --name %s --region local --peer-address 127.0.0.2:1 --client-address 127.0.0.2:2",
             newcomer, CounterApplication.REFUSED_MEMBER)
         .assertSuccess();
     runCommand(

@@ -29,6 +29,9 @@ public final class Passphrase {
   /** The environment variable that names the passphrase's file. */
   public static final String FILE_VARIABLE = "TIERLOG_PASSPHRASE_FILE";
 
+  /** Takes the place of {@link #FILE_VARIABLE}, which a test cannot set in its own process. */
+  public static final ScopedValue<String> FILE = ScopedValue.newInstance();
+
   private static final int MIN_LENGTH = 12;
   private static final int MAX_FILE_BYTES = 1024;
   private static final int ITERATION_COUNT = 600_000;
@@ -67,7 +70,7 @@ public final class Passphrase {
 
   /** Returns the passphrase that {@link #FILE_VARIABLE} names, or null if that is not set. */
   public static @Nullable Passphrase readConfigured() throws IOException {
-    String file = System.getenv(FILE_VARIABLE);
+    String file = FILE.isBound() ? FILE.get() : System.getenv(FILE_VARIABLE);
     return file == null ? null : read(Path.of(file));
   }
 

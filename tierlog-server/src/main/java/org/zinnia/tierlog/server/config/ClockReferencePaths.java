@@ -15,7 +15,8 @@ public final class ClockReferencePaths {
 
   /** Several replicas, also of different clusters, may share the mark's directory. */
   public static Path resolveFile(ReplicaConfig config, Hash clusterId) throws IOException {
-    return MarkFile.selectDirectory(config).resolve(getNamePrefix(config) + clusterId.toHex());
+    return MarkDirectories.selectDirectory(config)
+        .resolve(getNamePrefix(config) + clusterId.toHex());
   }
 
   /** Returns the current file, those in the mark's other directories, and the legacy file. */
@@ -23,7 +24,7 @@ public final class ClockReferencePaths {
     Path current = resolveFile(config, clusterId);
     return Stream.of(
             List.of(current),
-            MarkFile.listLocations(config, current.getFileName().toString()),
+            MarkDirectories.listLocations(config, current.getFileName().toString()),
             List.of(config.dataDirectory().resolve(LEGACY_NAME)))
         .flatMap(List::stream)
         .distinct()

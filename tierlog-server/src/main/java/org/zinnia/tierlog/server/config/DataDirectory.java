@@ -53,7 +53,14 @@ public final class DataDirectory {
    */
   public static void formatWithMark(
       ReplicaConfig config, Genesis genesis, boolean allowsAbsentFounders) throws IOException {
-    writeStoreAndMark(config, genesis, allowsAbsentFounders).bindToKeys(config.keyDirectory());
+    // An unsuitable mark_directory is refused before anything is written.
+    MarkDirectories.selectDirectory(config);
+    MarkFile mark = writeStoreAndMark(config, genesis, allowsAbsentFounders);
+    // Keys on a volatile file system are copied there anew before each start.
+    if (config.markDirectory() == null
+        && !MarkDirectories.isVolatile(config.keyDirectory(), config)) {
+      mark.bindToKeys(config.keyDirectory());
+    }
     // It is from an earlier log, whose clocks the founders may have corrected since.
     Files.deleteIfExists(ClockReferencePaths.resolveFile(config, genesis.computeClusterId()));
   }
@@ -112,7 +119,7 @@ public final class DataDirectory {
             clusterId,
             config.member(),
             config.createStoreOptions())) {
-      MarkFile mark = MarkFile.createInDataDirectory(config, clusterId);
+      MarkFile mark = MarkFile.createFirstMark(config, clusterId);
       // The mark of an earlier directory of this member makes the new one untrusted.
       if (store.migrateMark(mark).isPresent()) {
         store.attachMark(mark);

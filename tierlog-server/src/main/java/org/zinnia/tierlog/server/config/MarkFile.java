@@ -23,14 +23,16 @@ import org.zinnia.tierlog.storage.MarkStorage;
 import org.zinnia.tierlog.storage.MarkStorage.Mark;
 
 /**
- * A replica's high-water mark, as a file beside its key directory. Where that is read-only the file
- * is beside the data directory, or else inside it. It records its own inode and creation time, so a
- * copy of it is invalid. Each write replaces it by a new file, so earlier content that is written
- * back over it is invalid too. See docs/reference/recovery.md.
+ * A replica's high-water mark, as a file in one of the {@link MarkDirectories}. It records its own
+ * inode and creation time, so a copy of it is invalid. Each write replaces it by a new file, so
+ * earlier content that is written back over it is invalid too. See docs/reference/recovery.md.
  */
 public final class MarkFile implements MarkStorage {
   private final Path path;
   private final Path dataDirectoryPath;
+
+  /** Earlier marks that would vouch for an old backup if this one were lost. */
+  private final List<Path> supersededPaths;
 
   /** The latest mark in any of the possible locations, when this object was created. */
   private final @Nullable Content found;
@@ -113,11 +115,17 @@ public final class MarkFile implements MarkStorage {
     String name = "mark-" + config.member() + "-" + clusterId.toHex();
     Path keys = config.keyDirectory().toAbsolutePath().normalize();
     Path data = config.dataDirectory().toAbsolutePath().normalize();
-    path = selectDirectory(config, isWritable).resolve(name);
+    path = MarkDirectories.selectDirectory(config, isWritable).resolve(name);
     dataDirectoryPath = data.resolve(name);
+    supersededPaths =
+        config.markDirectory() == null
+            ? List.of(dataDirectoryPath)
+            : MarkDirectories.listLocations(config, name).stream()
+                .filter(file -> Files.isWritable(Objects.requireNonNull(file.getParent())))
+                .toList();
     Content latest = null;
     Path latestPath = null;
-    for (Path file : listLocations(config, name)) {
+    for (Path file : MarkDirectories.listLocations(config, name)) {
       Content content = readLatestContent(file);
       if (content != null && (latest == null || content.generation() > latest.generation())) {
         latest = content;
@@ -132,33 +140,11 @@ public final class MarkFile implements MarkStorage {
     isOverwritable = path.equals(latestPath);
   }
 
-  /** Returns the file {@code name} in each directory that {@link #selectDirectory} can return. */
-  static List<Path> listLocations(ReplicaConfig config, String name) {
-    Path keys = config.keyDirectory().toAbsolutePath().normalize();
-    Path data = config.dataDirectory().toAbsolutePath().normalize();
-    return List.of(keys.resolveSibling(name), data.resolveSibling(name), data.resolve(name));
-  }
-
-  /** Returns the directory that a replica writes its mark to. */
-  public static Path selectDirectory(ReplicaConfig config) throws IOException {
-    return selectDirectory(config, Files::isWritable);
-  }
-
-  static Path selectDirectory(ReplicaConfig config, Predicate<Path> isWritable) throws IOException {
-    Path keys = config.keyDirectory().toAbsolutePath().normalize();
-    Path data = config.dataDirectory().toAbsolutePath().normalize();
-    for (Path directory : List.of(keys, data)) {
-      if (canWriteBeside(directory, isWritable)) {
-        return Objects.requireNonNull(directory.getParent());
-      }
-    }
-    return data;
-  }
-
   /**
    * Returns the mark for {@code format}, which cannot tell where the replica will be able to write.
+   * It is in the data directory, unless the config names another.
    */
-  static MarkFile createInDataDirectory(ReplicaConfig config, Hash clusterId) throws IOException {
+  static MarkFile createFirstMark(ReplicaConfig config, Hash clusterId) throws IOException {
     return new MarkFile(config, clusterId, _ -> false, true);
   }
 
@@ -270,10 +256,12 @@ public final class MarkFile implements MarkStorage {
   }
 
   private void deleteSupersededMark() throws IOException {
-    if (Files.exists(dataDirectoryPath) && !Files.isSameFile(path, dataDirectoryPath)) {
-      Files.delete(dataDirectoryPath);
-      Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 0));
-      Files.deleteIfExists(resolveAnchor(dataDirectoryPath, 1));
+    for (Path file : supersededPaths) {
+      if (Files.exists(file) && !Files.isSameFile(path, file)) {
+        Files.delete(file);
+        Files.deleteIfExists(resolveAnchor(file, 0));
+        Files.deleteIfExists(resolveAnchor(file, 1));
+      }
     }
     Files.deleteIfExists(resolveBinding());
   }
@@ -338,16 +326,5 @@ public final class MarkFile implements MarkStorage {
   private static Path resolveAnchor(Path markPath, long generation) {
     return markPath.resolveSibling(
         markPath.getFileName() + ".anchor-" + Math.floorMod(generation, 2));
-  }
-
-  /** The parent of a mount point may be a container's root, which does not outlive the process. */
-  private static boolean canWriteBeside(Path directory, Predicate<Path> isWritable)
-      throws IOException {
-    Path parent = directory.getParent();
-    return parent != null
-        && isWritable.test(parent)
-        && (Files.notExists(directory)
-            || Files.getAttribute(directory, "unix:dev")
-                .equals(Files.getAttribute(parent, "unix:dev")));
   }
 }

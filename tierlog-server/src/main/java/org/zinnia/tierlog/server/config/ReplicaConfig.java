@@ -41,6 +41,7 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param segmentMib the size at which a segment of the log is sealed
  * @param sources the ids of the nodes that feed it while it has no vote, best first, or none for
  *     the default
+ * @param markDirectory where the high-water mark is, or null to let {@link MarkDirectories} choose
  */
 public record ReplicaConfig(
     int member,
@@ -54,7 +55,8 @@ public record ReplicaConfig(
     @Nullable ArchiveConfig archive,
     @Nullable Address bootstrapAddress,
     int segmentMib,
-    List<Integer> sources) {
+    List<Integer> sources,
+    @Nullable Path markDirectory) {
   /** Also the default. */
   public static final int MAX_SEGMENT_MIB = 1024;
 
@@ -66,6 +68,7 @@ public record ReplicaConfig(
   private static final String GENESIS_FILE = "genesis_file";
   private static final String KEY_DIRECTORY = "key_directory";
   private static final String DATA_DIRECTORY = "data_directory";
+  static final String MARK_DIRECTORY = "mark_directory";
   private static final String PEER_LISTEN_ADDRESS = "peer_listen_address";
   private static final String CLIENT_LISTEN_ADDRESS = "client_listen_address";
   private static final String MONITORING_LISTEN_ADDRESS = "monitoring_listen_address";
@@ -80,6 +83,7 @@ public record ReplicaConfig(
           GENESIS_FILE,
           KEY_DIRECTORY,
           DATA_DIRECTORY,
+          MARK_DIRECTORY,
           PEER_LISTEN_ADDRESS,
           CLIENT_LISTEN_ADDRESS,
           MONITORING_LISTEN_ADDRESS,
@@ -113,7 +117,8 @@ public record ReplicaConfig(
         null,
         null,
         MAX_SEGMENT_MIB,
-        List.of());
+        List.of(),
+        null);
   }
 
   public ReplicaConfig withListenAddresses(
@@ -130,7 +135,8 @@ public record ReplicaConfig(
         archive,
         bootstrapAddress,
         segmentMib,
-        sources);
+        sources,
+        markDirectory);
   }
 
   public ReplicaConfig withArchive(ArchiveConfig newArchive) {
@@ -146,7 +152,8 @@ public record ReplicaConfig(
         newArchive,
         bootstrapAddress,
         segmentMib,
-        sources);
+        sources,
+        markDirectory);
   }
 
   public ReplicaConfig withSegmentMib(int newSegmentMib) {
@@ -162,7 +169,8 @@ public record ReplicaConfig(
         archive,
         bootstrapAddress,
         newSegmentMib,
-        sources);
+        sources,
+        markDirectory);
   }
 
   public StoreOptions createStoreOptions() {
@@ -227,6 +235,7 @@ public record ReplicaConfig(
             .put(LOG_FORMAT, logFormat.name().toLowerCase(Locale.ROOT));
     putOptional(table, SITE, NodeIds.isStandby(member) ? "secondary" : null);
     sources.forEach(source -> table.withArrayProperty(SOURCES).add(source));
+    putOptional(table, MARK_DIRECTORY, markDirectory);
     putOptional(table, PEER_LISTEN_ADDRESS, peerListenAddress);
     putOptional(table, CLIENT_LISTEN_ADDRESS, clientListenAddress);
     putOptional(table, MONITORING_LISTEN_ADDRESS, monitoringListenAddress);
@@ -303,7 +312,8 @@ public record ReplicaConfig(
         parseArchive(table, file),
         findValue(table, BOOTSTRAP_ADDRESS, Address::parse).orElse(null),
         table.has(SEGMENT_MIB) ? getInteger(table, SEGMENT_MIB) : MAX_SEGMENT_MIB,
-        parseSources(table));
+        parseSources(table),
+        table.has(MARK_DIRECTORY) ? getPath(table, MARK_DIRECTORY, file) : null);
   }
 
   private static int parseSiteId(JsonNode table) {

@@ -38,7 +38,7 @@ public final class RetainedBoundaries implements AutoCloseable {
   public RetainedBoundaries(ReplicaConfig config, EpochChain epochs) throws IOException {
     this.epochs = epochs;
     this.path =
-        MarkFile.selectDirectory(config, Files::isWritable)
+        MarkDirectories.selectDirectory(config)
             .resolve(
                 "boundaries-"
                     + config.member()

@@ -70,7 +70,8 @@ class ReplicaConfigTest {
             new ArchiveConfig(unusual, 5),
             new Address("node3", 7001),
             64,
-            List.of(1002, 2));
+            List.of(1002, 2),
+            directory.resolve("marks"));
     config.write(directory.resolve("replica.toml"));
 
     assertThat(ReplicaConfig.read(directory.resolve("replica.toml"))).isEqualTo(config);
