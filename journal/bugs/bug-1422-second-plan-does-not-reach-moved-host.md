@@ -10,7 +10,8 @@ In one run of bug 1420 the host did accept that boundary. If this is the cause, 
 
 **Fix.** No fix was tried.
 
-**The operator's way out.** Avoid bug 1420: put every member's new keys in its `keys.next` before the first `submit`. For a log that has stopped, no way out has been tested.
-The candidates are to empty and restart the new host before the second draft, and to restore the backups again and sign a new plan with all keys present.
+**The control.** An independent model tester later chose the signers of the first plan's boundary. With one signer that still had those keys the second plan failed, and with two it resumed the log. That fits the suspected cause.
+
+**The operator's way out.** Empty and restart the moved member's new host. That worked in two runs of two, once with a further plan. Since the fix of bug 1420, no way into this state is known.
 
 **Test.** None. It needs two plans, each with a wait of 35 s, and by the suspected cause its result depends on which members sign the boundary.

@@ -220,7 +220,7 @@ final class RecoveryClient {
             - unnamedMembers.size();
     Checks.checkArgument(
         membersWithoutKeys.isEmpty() || readyCount >= Quorums.getQuorum(nextVoters.size()),
-        "the replicas of members %s lack the keys that the carried changes give them%s%s, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
+        "the replicas of members %s lack the keys that the carried changes give them, or move to another address%s%s, which leaves no quorum: put those keys in keys.next and submit again, or propose a new plan with --give-up-changes",
         membersWithoutKeys,
         silentMembers.isEmpty() ? "" : ", and members " + silentMembers + " do not answer",
         unnamedMembers.isEmpty()

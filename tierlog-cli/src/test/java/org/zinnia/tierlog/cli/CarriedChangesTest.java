@@ -355,10 +355,8 @@ class CarriedChangesTest {
         .contains("members [2] lack", "members [4] do not answer", "leaves no quorum");
   }
 
+  /** Bug 1420. */
   @Test
-  @ExpectedToFail(
-      value = "Bug 1420: submit counts a moved member by the process on its old host",
-      withExceptions = AssertionError.class)
   void theOldHostOfAMovedMemberDoesNotCountTowardTheQuorumWithKeys() throws Exception {
     cluster = new GovernanceCluster(directory, ProtocolVersion.LATEST);
     rotateReplicaKeys(2, "");

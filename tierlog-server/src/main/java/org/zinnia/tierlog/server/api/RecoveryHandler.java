@@ -88,7 +88,7 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
     replica.submitRecoveryPlan(certificate);
   }
 
-  /** The keys of a site that has moved to another address are on that host. */
+  /** A site that the plan moves to another address exits at the boundary, and cannot vote. */
   private boolean lacksNextKeys(RecoveryPlan plan, EpochChain known) {
     Keyring keys = replica.getIdentity().keys();
     Configuration current = known.getEpoch(plan.engine().epoch()).getConfiguration();
@@ -97,8 +97,8 @@ record RecoveryHandler(EpochChain epochs, ReplicaHandle replica) {
     Member site = current.findSite(keys.getSiteId());
     return site != null
         && next.isVoter(node)
-        && next.getMember(node).peerAddress().equals(site.peerAddress())
-        && !keys.hasKeys(next.getMember(node));
+        && (!next.getMember(node).peerAddress().equals(site.peerAddress())
+            || !keys.hasKeys(next.getMember(node)));
   }
 
   /** Extends {@code chain} up to {@code planEpoch}, and returns false at an invalid boundary. */
