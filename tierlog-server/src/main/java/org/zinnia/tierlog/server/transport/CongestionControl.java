@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Chooses one connection's TCP congestion control. It starts with CUBIC, which sends a batch at
  * once, where BBR paces it and pauses every 10 s. CUBIC cannot carry a lane over a long link that
- * loses packets, so such a connection changes to BBR. See journal/transport.md.
+ * loses packets, so such a connection uses BBR while that lasts. See journal/transport.md.
  */
 final class CongestionControl {
   private static final System.Logger LOGGER = System.getLogger(Transport.class.getName());
@@ -20,14 +20,14 @@ final class CongestionControl {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
 
-  /** Fewer may be tail loss probes to a busy peer. */
-  private static final int LOSSY_RETRANSMISSION_COUNT = 3;
-
-  /** Four times a lane's rate at the design load. */
-  private static final long SUFFICIENT_BYTES_PER_S = 16_000_000;
+  /**
+   * {@code TCP_CA_Loss}: the state from a retransmission timeout until its data is acknowledged.
+   */
+  private static final int LOSS_STATE = 4;
 
   private final Channel channel;
-  private boolean isLossy;
+  private final LossDetector losses = new LossDetector();
+  private boolean hasUnacknowledgedData;
 
   CongestionControl(Channel channel) {
     this.channel = channel;
@@ -42,43 +42,45 @@ final class CongestionControl {
     return channel;
   }
 
-  /**
-   * A backlog needs only one retransmission, since CUBIC may by then send so little that the next
-   * two take many seconds. Every connection retransmits in time, so CUBIC also stays for as long as
-   * its window allows a sufficient rate.
-   */
-  static boolean needsBbr(
-      long retransmissionCount, boolean isSendBufferFull, long windowBytesPerS) {
-    return retransmissionCount >= (isSendBufferFull ? 1 : LOSSY_RETRANSMISSION_COUNT)
-        && windowBytesPerS < SUFFICIENT_BYTES_PER_S;
-  }
-
-  private static boolean needsBbr(EpollTcpInfo info, boolean isSendBufferFull) {
-    long windowBytesPerS = info.sndCwnd() * info.sndMss() * 1_000_000 / Math.max(1, info.rtt());
-    return needsBbr(info.totalRetrans(), isSendBufferFull, windowBytesPerS);
-  }
-
   /** Returns the window that allows a sufficient rate at the measured round trip. */
   long getSufficientWindowBytes() {
     return channel.isActive() && channel instanceof EpollSocketChannel socket
-        ? SUFFICIENT_BYTES_PER_S * socket.tcpInfo().rtt() / 1_000_000
+        ? LossDetector.SUFFICIENT_BYTES_PER_S * socket.tcpInfo().rtt() / 1_000_000
         : 0;
   }
 
-  /** Reads the kernel's counters. Called periodically while the connection sends bulk data. */
-  void checkLoss(boolean isSendBufferFull) {
-    if (!isLossy
-        && channel.isActive()
-        && channel instanceof EpollSocketChannel socket
-        && needsBbr(socket.tcpInfo(), isSendBufferFull)) {
-      isLossy = true;
-      if (!selectAlgorithm(channel, "bbr") && !HAS_WARNED.getAndSet(true)) {
-        LOGGER.log(
-            System.Logger.Level.WARNING,
-            "the connection to "
-                + channel.remoteAddress()
-                + " loses packets, and the kernel refuses BBR; apply deploy/sysctl.conf");
-      }
+  boolean isInSlowStart() {
+    if (!channel.isActive() || !(channel instanceof EpollSocketChannel socket)) {
+      return false;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    return info.sndCwnd() < info.sndSsthresh();
+  }
+
+  /** Reads the kernel's counters, unless the connection is idle. */
+  void onTick(boolean hasSent, boolean isSendBufferFull) {
+    if (!(hasSent || isSendBufferFull || hasUnacknowledgedData || losses.needsSample())
+        || !channel.isActive()
+        || !(channel instanceof EpollSocketChannel socket)) {
+      return;
+    }
+    EpollTcpInfo info = socket.tcpInfo();
+    hasUnacknowledgedData = info.unacked() > 0;
+    boolean wasLossy = losses.isLossy();
+    losses.addSample(
+        info.totalRetrans(),
+        info.caState() == LOSS_STATE,
+        isSendBufferFull,
+        info.sndCwnd() * info.sndMss() * 1_000_000 / Math.max(1, info.rtt()));
+    if (losses.isLossy() != wasLossy
+        && !selectAlgorithm(channel, wasLossy ? "cubic" : "bbr")
+        && !wasLossy
+        && !HAS_WARNED.getAndSet(true)) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "the connection to "
+              + channel.remoteAddress()
+              + " loses packets, and the kernel refuses BBR; apply deploy/sysctl.conf");
     }
   }
 

@@ -89,11 +89,28 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
       if (chunk != null) {
         liveness.onDataSent();
         hasSentSinceTick = true;
+        if (padding.isFrameDue()) {
+          SocketOptions.limitUnsentBytes(channel, 0);
+        }
         writeBuffer(chunk);
       } else if (padding.isFrameDue() && queues.isAtFrameBoundary(link.getPeer())) {
-        writeFrame(padding.takeFrame());
+        writePadding();
       }
     }
+  }
+
+  boolean isPadding() {
+    return padding.isFrameDue();
+  }
+
+  /** The socket takes one frame at a time meanwhile, so that a batch waits for little padding. */
+  private void writePadding() {
+    Bytes frame = padding.takeFrame();
+    if (!congestionControl.isInSlowStart()) {
+      padding.cancelFrames();
+    }
+    SocketOptions.limitUnsentBytes(channel, padding.isFrameDue() ? frame.getLength() : 0);
+    writeFrame(frame);
   }
 
   void onTick(boolean isAtFrameBoundary) {
@@ -112,11 +129,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
       liveness.onDataReceived();
     }
     boolean isSendBufferFull = pendingWriteCount > 0;
-    if ((hasSentSinceTick || isSendBufferFull) && link.getTrafficClass() == TrafficClass.BULK) {
-      hasSentSinceTick = false;
-      congestionControl.checkLoss(isSendBufferFull);
-    }
     if (link.getTrafficClass() == TrafficClass.BULK) {
+      congestionControl.onTick(hasSentSinceTick, isSendBufferFull && !padding.isFrameDue());
+      hasSentSinceTick = false;
       padding.tryStart(congestionControl::getSufficientWindowBytes);
     }
     liveness.onTick();

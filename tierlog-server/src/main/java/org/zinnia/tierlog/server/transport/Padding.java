@@ -11,9 +11,9 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
  */
 final class Padding {
   /** No message has type 0. */
-  static final Bytes FRAME = Bytes.wrap(new byte[128 << 10]);
+  static final Bytes FRAME = Bytes.wrap(new byte[32 << 10]);
 
-  static final int MAX_FRAME_COUNT = 32;
+  static final int MAX_FRAME_COUNT = 128;
 
   private final Semaphore permits;
   private boolean hasStarted;
@@ -25,7 +25,10 @@ final class Padding {
     this.permits = permits;
   }
 
-  /** Slow start grows a window by the bytes sent, so that is how much padding it takes. */
+  /**
+   * Slow start grows a window by the bytes sent, so that is how much padding it takes. It does so
+   * only while the window is full, so the frames must follow each other without a gap.
+   */
   void tryStart(LongSupplier windowBytes) {
     if (!hasStarted && permits.tryAcquire()) {
       hasStarted = true;
@@ -35,6 +38,13 @@ final class Padding {
 
   boolean isFrameDue() {
     return unsentFrameCount > 0;
+  }
+
+  /**
+   * Ends the padding of a connection that has left slow start, as one on a narrow link soon does.
+   */
+  void cancelFrames() {
+    unsentFrameCount = 0;
   }
 
   Bytes takeFrame() {

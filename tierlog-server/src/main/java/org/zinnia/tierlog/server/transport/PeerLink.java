@@ -186,7 +186,7 @@ final class PeerLink {
   }
 
   void onWritable() {
-    if (queues.hasFrames(peer)) {
+    if (queues.hasFrames(peer) || (sending != null && sending.isPadding())) {
       group.resumeLater(peer);
     }
   }

@@ -32,4 +32,11 @@ final class SocketOptions {
   static void configureEstablished(Channel channel) {
     channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, IDLE_KEEPALIVE_S);
   }
+
+  /** Bounds what the socket accepts beyond its congestion window. 0 restores the host's default. */
+  static void limitUnsentBytes(Channel channel, long byteCount) {
+    if (channel.isActive()) {
+      channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, byteCount);
+    }
+  }
 }

@@ -15,7 +15,7 @@ class PaddingTest {
     assertThat(transferFrames(1 << 20)).isZero();
 
     permits.release(2);
-    assertThat(transferFrames(1 << 20)).isEqualTo(8);
+    assertThat(transferFrames(1 << 20)).isEqualTo(32);
     assertThat(transferFrames(1 << 20)).isZero();
   }
 
