@@ -116,3 +116,4 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Upgrades, governance keys and safe membership changes](upgrades.md)
 - [Votes ahead of batches, and the mark](votes-ahead-of-batches.md)
 - [Restarting cold replicas](warm-start.md)
+- [Where the time goes in release 0.5.0](where-the-time-goes.md)
