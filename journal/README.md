@@ -61,6 +61,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [A packed lab after a power cut](packed-lab-restart.md)
 - [Freshness, absence and tokens before the send](freshness.md)
 - [Gateway](gateway.md)
+- [Encrypted records](encrypted-records.md)
 - [Every instruction through the gateway](gateway-instructions.md)
 - [Limits of the gateway that remain](gateway-limits.md)
 - [Governance](governance.md)

@@ -18,6 +18,7 @@ import {
 export const FIRST_VERSION_WITH_PLAN_TERMS = 3;
 const FIRST_VERSION_WITH_LEARNERS = 4;
 const FIRST_VERSION_WITH_BOUND_RECORDS = 5;
+const FIRST_VERSION_WITH_ENCRYPTED_RECORDS = 6;
 const MIN_COMMITTEE_SIZE = 4;
 const CHANGE_KINDS = { record: 1, promotion: 2, memberRecords: 3, carried: 4 };
 const MAX_MEMBERS = 1000;
@@ -75,6 +76,8 @@ export interface Epoch {
   number: bigint;
   seed: Buffer;
   committeeCount: number;
+  /** That of the genesis. */
+  firstProtocolVersion: number;
   protocolVersion: number;
   /** The voters, in ascending order of id. */
   members: Map<number, Member>;
@@ -136,6 +139,7 @@ export function createFirstEpoch(genesis: Genesis): Epoch {
     number: 0n,
     seed,
     committeeCount: Number(genesis.committee_count),
+    firstProtocolVersion: Number(version),
     protocolVersion: Number(version),
     members: new Map(members.entries()),
     learners: new Map(),
@@ -259,8 +263,13 @@ export const bindsRecords = (epoch: Epoch) =>
   epoch.protocolVersion >= FIRST_VERSION_WITH_BOUND_RECORDS;
 
 /** Returns what a vote of `epoch` signs in place of the cluster id. */
-export const getVoteContext = (epoch: Epoch) =>
-  (bindsRecords(epoch) ? epoch.recordChainDigest : undefined) ?? epoch.clusterId;
+export function getVoteContext(epoch: Epoch): Buffer {
+  const context = (bindsRecords(epoch) ? epoch.recordChainDigest : undefined) ?? epoch.clusterId;
+  return epoch.firstProtocolVersion < FIRST_VERSION_WITH_ENCRYPTED_RECORDS &&
+    epoch.protocolVersion >= FIRST_VERSION_WITH_ENCRYPTED_RECORDS
+    ? hashInDomain("upgraded_cluster", context)
+    : context;
+}
 
 /** `next` must come from a verified boundary, whose quorum has checked its change. */
 export function createNextEpoch(epoch: Epoch, next: NextEpoch): Epoch {

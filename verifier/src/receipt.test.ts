@@ -56,6 +56,12 @@ test("accepts a receipt that is signed with keys that a recovery plan has carrie
   assert.equal(verifyReceipt(labGenesis, saved).outcome, "settled");
 });
 
+test("accepts a receipt from after an upgrade to version 6", () => {
+  const labGenesis = readTestData("upgraded/genesis.json") as Genesis;
+  const saved = readReceipt(resolveTestData("upgraded/receipt.json"));
+  assert.equal(verifyReceipt(labGenesis, saved).outcome, "settled");
+});
+
 test("accepts a receipt of release 0.1.0", () => {
   const released = readReceipt(resolveTestData("released/receipt.json"));
   const releasedGenesis = readTestData("released/genesis.json") as Genesis;

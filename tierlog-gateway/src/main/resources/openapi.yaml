@@ -484,6 +484,7 @@ paths:
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
+        - $ref: "#/components/parameters/AllowUnreadableKeys"
       responses:
         "200":
           description: One page on each line. An idle log yields empty pages.
@@ -535,6 +536,7 @@ paths:
         - $ref: "#/components/parameters/Cursor"
         - $ref: "#/components/parameters/FirstIndex"
         - $ref: "#/components/parameters/EndIndex"
+        - $ref: "#/components/parameters/AllowUnreadableKeys"
       responses:
         "200":
           description: One page on each line. Pages without statement lines show progress.
@@ -656,6 +658,13 @@ paths:
         default: { $ref: "#/components/responses/Error" }
 components:
   parameters:
+    AllowUnreadableKeys:
+      name: allow_unreadable_keys
+      in: query
+      description: |
+        Unless true, the feed gets 410 at a record of this gateway's member that no key decrypts. If true,
+        such a record has `key_unreadable`.
+      schema: { type: boolean, default: false }
     Wait:
       name: wait
       in: query
@@ -754,7 +763,8 @@ components:
     IdempotencyKey:
       type: string
       description: |
-        Printable ASCII without outer spaces, and not `.` or `..`. Every member can read it in the log.
+        Printable ASCII without outer spaces, and not `.` or `..`. Only the payer and a sole payee can read it.
+        A UUID is the same key in lower and in upper case.
         It can never be used for a second payment. A UUIDv7 is refused once it is older than the
         gateway's retention, and any other key is kept permanently.
       pattern: '^[ !#-\[\]-~]{1,128}$'
@@ -773,8 +783,8 @@ components:
       type: string
       format: byte
       description: |
-        Up to 1,000,000 bytes, which every member can read. In a feed, the attachment of an ISO 20022
-        payment is its decrypted pacs.008, or empty if the gateway has no key for it.
+        Up to 1,000,000 bytes, encrypted for the payer and the payee. In a feed it is decrypted, or empty if
+        the gateway has no key for it. That of an ISO 20022 payment is its pacs.008.
     Expiry:
       type: string
       format: date-time
@@ -974,13 +984,19 @@ components:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        caller:
+          type: string
+          description: Who sent that request to the gateway. Only a gateway of the same member shows it.
+        key_unreadable:
+          type: boolean
+          description: Present if no key of this gateway decrypts the record, which may have any idempotency key.
         instruction: { type: string, format: byte }
         time: { $ref: "#/components/schemas/BlockTime" }
     FeedPayment:
       type: object
       description: |
         `idempotency_key` is that of the member in `id`. It is absent if that member used no gateway,
-        or is neither the payer nor the feed's member, as for another member's post or defunding.
+        is neither the payer nor the feed's member, or has encrypted it for other members.
       required: [index, id, from, to, amount, attachment, message_check, outcome, time]
       properties:
         index: { $ref: "#/components/schemas/Index" }
@@ -1018,6 +1034,8 @@ components:
         index: { $ref: "#/components/schemas/Index" }
         id: { $ref: "#/components/schemas/InstructionId" }
         idempotency_key: { $ref: "#/components/schemas/IdempotencyKey" }
+        caller: { $ref: "#/components/schemas/LogEntry/properties/caller" }
+        key_unreadable: { $ref: "#/components/schemas/LogEntry/properties/key_unreadable" }
         time: { $ref: "#/components/schemas/BlockTime" }
         kind:
           type: string

@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.cli;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,8 @@ import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.RevokedException;
 import org.zinnia.tierlog.client.Submission;
 import org.zinnia.tierlog.client.TierlogClient;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
+import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -181,10 +184,20 @@ final class SubmitCommand implements Callable<Integer> {
       if (fromOptions != null && firstToken == null) {
         TransferOptions.checkInstruction(fromOptions, context.getEpochs());
       }
+      List<Bytes> signed =
+          fromOptions == null
+              ? instructions
+              : List.of(
+                  transferOptions.encodeInstruction(
+                      fromOptions, context.getEpochs().getLatestEpoch().getConfiguration()));
       List<Submission> submissions =
           firstToken == null
-              ? submitAll(client, instructions, unfinishedRuns)
-              : retryAll(client, instructions, firstToken, context.getEpochs().getLatestTerm() > 0);
+              ? submitAll(client, signed, unfinishedRuns)
+              : retryAll(client, signed, firstToken, context.getEpochs().getLatestTerm() > 0);
+      if (firstToken != null && !signed.equals(instructions)) {
+        submissions =
+            List.of(acceptEqualPlaintext(submissions.getFirst(), instructions.getFirst()));
+      }
       RetryToken token = submissions.getFirst().retryToken();
       output.printProgress("Submitted.");
 
@@ -317,6 +330,26 @@ final class SubmitCommand implements Callable<Integer> {
     return receipts.entrySet().stream()
         .map(receipt -> new Submission(receipt.getKey(), receipt.getValue()))
         .toList();
+  }
+
+  /** Each run encrypts anew, so an earlier run's transfer is a conflict to the SDK. */
+  private Submission acceptEqualPlaintext(Submission retry, Bytes plaintext) throws IOException {
+    RecordCipher cipher =
+        new RecordCipher(ClientKeys.readDecryptionSecrets(clientOptions.resolveKeyFile()));
+    return new Submission(
+        retry.retryToken(),
+        retry
+            .receipt()
+            .exceptionallyCompose(
+                failure ->
+                    Throwables.getRootCause(failure) instanceof ConflictException conflict
+                            && conflict.isOwnToken()
+                            && cipher
+                                .decryptRecord(conflict.getWinner().getInstruction())
+                                .filter(earlier -> earlier.instruction().equals(plaintext))
+                                .isPresent()
+                        ? CompletableFuture.completedFuture(conflict.getWinner())
+                        : CompletableFuture.failedFuture(failure)));
   }
 
   private Result awaitResult(

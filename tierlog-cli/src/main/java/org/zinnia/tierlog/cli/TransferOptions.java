@@ -2,8 +2,11 @@ package org.zinnia.tierlog.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.Times;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
+import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -33,8 +36,13 @@ final class TransferOptions {
   @Option(
       names = "--attachment",
       paramLabel = "FILE",
-      description = "Bytes to attach to the transfer.")
+      description = "Bytes to attach to the transfer, encrypted for the payer and the payee.")
   @Nullable Path attachmentFile;
+
+  @Option(
+      names = "--public-attachment",
+      description = "Let every member, and whoever gets the receipt, read the --attachment.")
+  boolean isAttachmentPublic;
 
   @Option(
       names = "--expires-at",
@@ -50,6 +58,7 @@ final class TransferOptions {
         && payee == null
         && amount == null
         && attachmentFile == null
+        && !isAttachmentPublic
         && expiry == null;
   }
 
@@ -74,7 +83,10 @@ final class TransferOptions {
     Bytes attachment =
         attachmentFile == null ? Bytes.EMPTY : InstructionFiles.readFile(attachmentFile);
     Checks.checkRange(
-        "--attachment size in bytes", attachment.getLength(), 0, Transfer.MAX_ATTACHMENT_BYTES);
+        "--attachment size in bytes",
+        attachment.getLength(),
+        0,
+        isAttachmentPublic ? Transfer.MAX_ATTACHMENT_BYTES : Payment.MAX_ATTACHMENT_BYTES);
     AccountId payerAccount = AccountId.parse(payer);
     Checks.checkArgument(
         payerAccount.member() == member,
@@ -82,6 +94,19 @@ final class TransferOptions {
         payer,
         member);
     return new Transfer(payerAccount, AccountId.parse(payee), amount, attachment, expiresAtMs);
+  }
+
+  /**
+   * Returns {@code instruction} as it is signed in {@code configuration}. Under an earlier protocol
+   * version, the payee's gateway may be unable to decrypt an attachment.
+   */
+  Bytes encodeInstruction(Encodable instruction, Configuration configuration) {
+    return instruction instanceof Transfer transfer
+            && !transfer.attachment().isEmpty()
+            && !isAttachmentPublic
+            && configuration.version() >= ProtocolVersion.ENCRYPTED_RECORDS
+        ? new RecordCipher(List.of()).encryptAttachment(transfer, configuration).toBytes()
+        : instruction.toBytes();
   }
 
   /** Refuses an instruction that cannot take effect in the latest of {@code epochs}. */

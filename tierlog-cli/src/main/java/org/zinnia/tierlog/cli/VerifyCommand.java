@@ -22,6 +22,7 @@ import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.ReceiptVerifier;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
@@ -77,7 +78,7 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--key",
       paramLabel = "FILE",
       description =
-          "The payer's or the payee's decryption key, or a client key beside it, for the --message of an ISO 20022 payment.")
+          "The payer's or the payee's decryption key, or a client key beside it, for an encrypted --message.")
   @Nullable Path keyFile;
 
   @Option(
@@ -191,9 +192,13 @@ final class VerifyCommand implements Callable<Integer> {
 
   private void checkMessage(Receipt receipt, Path file, @Nullable String defaultCurrency)
       throws IOException {
-    Payment payment =
-        GatewayRecord.parse(receipt.getInstruction()).map(GatewayRecord::payment).orElse(null);
-    SingleTransfer single = SingleTransfer.tryParse(receipt.getInstruction());
+    Bytes instruction =
+        new RecordCipher(readSecrets())
+            .decryptRecord(receipt.getInstruction())
+            .orElseThrow(VerifyCommand::createMissingKeyError)
+            .instruction();
+    Payment payment = GatewayRecord.parse(instruction).map(GatewayRecord::payment).orElse(null);
+    SingleTransfer single = SingleTransfer.tryParse(instruction);
     Bytes message = single == null ? null : findAttachment(single, payment, file).orElse(null);
     if (single == null || message == null) {
       throw new InvalidProofException(
@@ -242,13 +247,18 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   private Bytes decryptMessage(Payment payment) throws IOException {
-    List<Bytes> secrets = keyFile == null ? List.of() : ClientKeys.readDecryptionSecrets(keyFile);
-    return new AttachmentCipher(secrets)
+    return new AttachmentCipher(readSecrets())
         .decryptAttachment(payment.transfer())
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "the payment's message is encrypted, so --message needs the payer's or the payee's --key of that time"));
+        .orElseThrow(VerifyCommand::createMissingKeyError);
+  }
+
+  private List<Bytes> readSecrets() throws IOException {
+    return keyFile == null ? List.of() : ClientKeys.readDecryptionSecrets(keyFile);
+  }
+
+  private static IllegalArgumentException createMissingKeyError() {
+    return new IllegalArgumentException(
+        "the payment's message is encrypted, so --message needs the payer's or the payee's --key of that time");
   }
 
   private static EvidenceResult verifyEvidence(

@@ -7,12 +7,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -112,8 +113,16 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     assertExit(submit(TRANSFER + " --attachment @a " + retryOptions), 0, "0:7:0 saved at index 0");
     List<String> payloads = read("--json").parseJson().findValuesAsString("payload_hex");
     assertThat(payloads).hasSize(1);
-    Transfer transfer = Transfer.parse(Bytes.wrap(HexFormat.of().parseHex(payloads.getFirst())));
-    assertThat(transfer.attachment()).isEqualTo(Bytes.encodeUtf8("a"));
+    Bytes logged = Bytes.parseHex(payloads.getFirst());
+    assertThat(new RecordCipher(List.of(FakeCluster.getClientSecret(2))).decryptRecord(logged))
+        .isEmpty();
+    Bytes decrypted =
+        new RecordCipher(List.of(FakeCluster.getClientSecret(1)))
+            .decryptRecord(logged)
+            .orElseThrow()
+            .instruction();
+    assertThat(Transfer.parse(decrypted).attachment()).isEqualTo(Bytes.encodeUtf8("a"));
+    assertExit(submit(TRANSFER + " --attachment @b " + retryOptions), 1, "token_reused");
   }
 
   @Test

@@ -31,7 +31,7 @@ class ReconciliationCommandsTest {
   void receiptsStatusesAndBothMembersStatementsAgree() throws IOException {
     cluster = new GovernanceCluster(directory);
     Path message = Files.writeString(directory.resolve("message"), "<Document/>");
-    JsonNode first = pay("--amount 100 --attachment " + message);
+    JsonNode first = pay("--amount 100 --public-attachment --attachment " + message);
     cluster.applyChanges("--parameter bundle_linger_ms=60");
     JsonNode rejected = pay("--amount 5000");
     pay("--amount 20 --expires-at 2999-01-01T00:00+01:00");
@@ -153,10 +153,13 @@ class ReconciliationCommandsTest {
         """;
     Path participants = Files.writeString(directory.resolve("participants"), accounts);
     String options = "--message " + message + " --participants " + participants;
-    JsonNode payment = pay("--amount 100 --attachment " + message);
+    JsonNode payment = pay("--amount 100 --public-attachment --attachment " + message);
 
     assertThat(
-            verifyReceipt(pay("--amount 1 --attachment " + message), "--message " + message).out())
+            verifyReceipt(
+                    pay("--amount 1 --public-attachment --attachment " + message),
+                    "--message " + message)
+                .out())
         .contains("another amount");
     verifyReceipt(payment, options).assertSuccess();
     Files.writeString(participants, accounts.replace("1:1", "2:0"));

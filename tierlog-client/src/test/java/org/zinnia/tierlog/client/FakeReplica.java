@@ -119,6 +119,9 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   static final int TRICKLE_INTERVAL_MS = 100;
 
+  /** Keeps a page within the size of a message, as a real replica does. */
+  private static final int MAX_PAGE_ENTRIES = 16_000;
+
   /** The headers of all bundles that arrived, and when. */
   record Arrival(BundleHeader header, long timeNs) {}
 
@@ -374,11 +377,13 @@ final class FakeReplica extends LogGrpc.LogImplBase {
           if (behavior != Behavior.PAUSED) {
             Snapshot snapshot = getSnapshot();
             long logSize = snapshot.order.checkpoint().logSize();
-            responses.onNext(
-                createRange(
-                    snapshot,
-                    nextIndex.getAndAccumulate(logSize, Math::max),
-                    Math.min(logSize, maxFollowedCount)));
+            long index = nextIndex.getAndAccumulate(logSize, Math::max);
+            long endIndex = Math.min(logSize, maxFollowedCount);
+            do {
+              responses.onNext(
+                  createRange(snapshot, index, Math.min(endIndex, index + MAX_PAGE_ENTRIES)));
+              index += MAX_PAGE_ENTRIES;
+            } while (index < endIndex);
           }
         };
     FakeLog followed = log;
@@ -471,6 +476,7 @@ final class FakeReplica extends LogGrpc.LogImplBase {
             .flatMap(batch -> batch.decodeEvents().stream())
             .map(FeedEvent::index)
             .filter(index -> index >= request.getFirstIndex() && index < request.getEndIndex())
+            .limit(MAX_PAGE_ENTRIES)
             .collect(Collectors.toCollection(TreeSet::new));
     if (behavior == Behavior.OMITTED_ENTRIES) {
       indexes.remove(indexes.higher(indexes.first()));

@@ -237,6 +237,11 @@ final class SdkLogAccess implements KeyCheckpoints.ReceiptAccess, AutoCloseable 
   }
 
   @Override
+  public int getProtocolVersion() {
+    return context.getEpochs().getLatestEpoch().getConfiguration().version();
+  }
+
+  @Override
   public int getFirstProtocolVersion() {
     return context.getGenesis().protocolVersion();
   }

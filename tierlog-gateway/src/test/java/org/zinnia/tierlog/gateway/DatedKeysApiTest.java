@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.Payments;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetPaymentRequest;
 import org.zinnia.tierlog.gateway.v1.GetPaymentsRequest;
@@ -158,9 +159,7 @@ class DatedKeysApiTest {
     try (TierlogClient client = fixture.connectClient(1)) {
       client.refreshFloor().join();
       assertThat(client.readRange(0, Integer.MAX_VALUE).join().entries())
-          .extracting(
-              entry ->
-                  GatewayRecord.parse(entry.instruction()).map(GatewayRecord::findKey).orElse(""))
+          .extracting(entry -> Payments.readRecord(entry).map(GatewayRecord::findKey).orElse(""))
           .contains("beside")
           .containsOnlyOnce(FORGOTTEN_KEY);
     }

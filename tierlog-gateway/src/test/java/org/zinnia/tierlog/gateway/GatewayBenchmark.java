@@ -29,7 +29,8 @@ import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.LogFollower;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.client.key.ClientKeys;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.Payment;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
@@ -52,7 +53,7 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>Arguments: {@code LAB (sdk|grpc|http) PORT PAYMENTS_PER_S PAYMENTS_PER_REQUEST SECONDS}
  */
 public final class GatewayBenchmark {
-  /** With a key of 45 characters, an instruction has 400 bytes. */
+  /** With a key of 45 characters, an instruction has 400 bytes before its encryption. */
   private static final int ATTACHMENT_BYTES = 313;
 
   private static final int INSTRUCTION_BYTES = 400;
@@ -89,7 +90,8 @@ public final class GatewayBenchmark {
             Integer.parseInt(arguments[4]),
             Integer.parseInt(arguments[5]));
     Crypto crypto = Crypto.createNative();
-    Bytes key = KeyFile.read(lab.resolve("replicas/0/keys/client.key"), KeyFile.Kind.CLIENT);
+    Path keyFile = lab.resolve("replicas/0/keys/client.key");
+    Bytes key = KeyFile.read(keyFile, KeyFile.Kind.CLIENT);
     try (ClientContext context =
         new ClientContext(GenesisFile.read(lab.resolve("genesis.json")), crypto, 1)) {
       TierlogClient client =
@@ -103,7 +105,12 @@ public final class GatewayBenchmark {
             default -> throw new IllegalArgumentException("unknown mode " + mode);
           });
       if (!mode.equals("sdk")) {
-        benchmark.checkLog(client, firstIndex);
+        benchmark.checkLog(
+            client,
+            new MessageCipher(
+                ClientKeys.readDecryptionSecrets(keyFile),
+                () -> context.getEpochs().getLatestEpoch().getConfiguration()),
+            firstIndex);
       }
     }
   }
@@ -169,15 +176,14 @@ public final class GatewayBenchmark {
         .build();
   }
 
-  private void checkLog(TierlogClient client, long firstIndex) {
+  private void checkLog(TierlogClient client, MessageCipher cipher, long firstIndex) {
     long endIndex = Arrays.stream(indexes).max().orElseThrow() + 1;
     int foundCount = 0;
     try (LogFollower follower = client.follow(firstIndex)) {
       for (long index = firstIndex; index < endIndex; ) {
         for (LogEntry entry : follower.readNextPage().join().entries()) {
           index++;
-          var payment =
-              GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).orElse(null);
+          var payment = cipher.readRecord(entry.instruction()).findPayment();
           if (payment != null && payment.idempotencyKey().endsWith(keySuffix)) {
             int number = Integer.reverse(HexFormat.fromHexDigits(payment.idempotencyKey(), 0, 8));
             Checks.checkState(

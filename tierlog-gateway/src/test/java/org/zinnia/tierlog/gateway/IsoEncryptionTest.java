@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
-import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
@@ -162,7 +162,10 @@ class IsoEncryptionTest {
   }
 
   private Transfer readTransfer(String key) {
-    return GatewayRecord.parse(readInstruction(key)).orElseThrow().payment().transfer();
+    return new MessageCipher(List.of(FakeCluster.getClientSecret(0)), () -> null)
+        .readRecord(readInstruction(key))
+        .findPayment()
+        .transfer();
   }
 
   private Bytes readInstruction(String key) {

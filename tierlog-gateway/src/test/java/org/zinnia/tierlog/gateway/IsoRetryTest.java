@@ -32,7 +32,9 @@ import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.Payments;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 
@@ -327,9 +329,16 @@ class IsoRetryTest {
     assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "earlier rejection");
   }
 
-  /** Bug 20. */
+  /** Bug 20. {@link RecordEncryptionTest} has the case in which the key is encrypted too. */
   @Test
   void neverTakesAnotherMessageForARetryAfterAKeyRotation() throws Exception {
+    fixture.close();
+    fixture =
+        new GatewayFixture(
+            FakeCluster.createWithVersion(ProtocolVersion.ENCRYPTED_RECORDS - 1),
+            directory.resolve("plain"),
+            Duration.ofMinutes(1),
+            null);
     String file = createFile("run", createKeyedTransaction("key", ""));
     String other = file.replace("Dupont", "Durand");
     var first = postFile(fixture.gateway, file);
@@ -362,9 +371,7 @@ class IsoRetryTest {
   private List<RejectionRecord> readRejectionRecords() {
     try (TierlogClient client = fixture.connectClient(1)) {
       return client.readRange(0, Integer.MAX_VALUE).join().entries().stream()
-          .flatMap(
-              entry ->
-                  GatewayRecord.parse(entry.instruction()).map(GatewayRecord::rejection).stream())
+          .flatMap(entry -> Payments.readRecord(entry).map(GatewayRecord::rejection).stream())
           .toList();
     }
   }

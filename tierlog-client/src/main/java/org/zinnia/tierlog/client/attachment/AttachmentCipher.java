@@ -1,22 +1,14 @@
 package org.zinnia.tierlog.client.attachment;
 
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
-import javax.crypto.Cipher;
 import javax.crypto.SecretKey;
-import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
@@ -24,7 +16,6 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -36,39 +27,17 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  */
 public final class AttachmentCipher {
   private static final int VERSION = MessageRecipients.ENCRYPTION_VERSION;
-  private static final int KEY_ID_BYTES = MessageRecipients.KEY_ID_BYTES;
-  private static final int RECIPIENT_BYTES = MessageRecipients.RECIPIENT_BYTES;
-  private static final int NONCE_BYTES = 12;
-  private static final int TAG_BYTES = 16;
-  private static final int MAX_CACHED_KEYS = 4096;
-  private static final Duration CONTENT_KEY_LIFETIME = Duration.ofHours(1);
-  private static final SecureRandom RANDOM = new SecureRandom();
-  private static final ThreadLocal<Cipher> AES_GCM =
-      ThreadLocal.withInitial(AttachmentCipher::createCipher);
 
   /** {@code recipients} holds {@code key}, wrapped once for each of {@code recipientKeys}. */
   private record ContentKey(SecretKey key, Bytes recipients, List<Bytes> recipientKeys) {}
 
-  /** Different keys may have the same id. */
-  private final ListMultimap<Bytes, Bytes> secretsByKeyId = ArrayListMultimap.create();
-
   private final LoadingCache<List<Bytes>, ContentKey> contentKeysByRecipientKeys =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_KEYS)
-          .expireAfterWrite(CONTENT_KEY_LIFETIME)
-          .build(CacheLoader.from(AttachmentCipher::createContentKey));
-  private final LoadingCache<Bytes, Optional<SecretKey>> keysByRecipient =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_KEYS)
-          .build(CacheLoader.from(this::unwrapKey));
+      KeyRing.createContentKeyCache(AttachmentCipher::createContentKey);
+  private final KeyRing<SecretKey> keyRing;
 
   /** {@code secrets}, current or retired, are needed only to decrypt. */
   public AttachmentCipher(List<Bytes> secrets) {
-    for (Bytes secret : secrets) {
-      secretsByKeyId.put(
-          new NativeEd25519Scheme().createSigner(secret).getPublicKey().slice(0, KEY_ID_BYTES),
-          secret);
-    }
+    keyRing = new KeyRing<>(secrets, key -> new SecretKeySpec(key, "AES"));
   }
 
   /**
@@ -83,21 +52,16 @@ public final class AttachmentCipher {
         transfer.payee().member(),
         configuration.number());
     ContentKey content = getContentKey(transfer, configuration);
-    Bytes nonce = Bytes.wrap(generateBytes(NONCE_BYTES));
-    byte[] compressed = AttachmentCompression.compressBytes(transfer.attachment());
-    try {
-      byte[] ciphertext =
-          initializeCipher(Cipher.ENCRYPT_MODE, content.key(), nonce, transfer).doFinal(compressed);
-      return new Encoder()
-          .writeByte(VERSION)
-          .writeByte(content.recipients().getLength() / RECIPIENT_BYTES)
-          .writeFixedBytes(content.recipients())
-          .writeFixedBytes(nonce)
-          .writeFixedBytes(Bytes.wrap(ciphertext))
-          .toBytes();
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot encrypt " + compressed.length + " bytes", e);
-    }
+    Bytes nonce = Bytes.wrap(AesGcm.generateBytes(AesGcm.NONCE_BYTES));
+    Bytes compressed = Bytes.wrap(AttachmentCompression.compressBytes(transfer.attachment()));
+    return new Encoder()
+        .writeByte(VERSION)
+        .writeByte(content.recipientKeys().size())
+        .writeFixedBytes(content.recipients())
+        .writeFixedBytes(nonce)
+        .writeFixedBytes(
+            AesGcm.encryptBytes(content.key(), nonce, encodeAssociatedData(transfer), compressed))
+        .toBytes();
   }
 
   /**
@@ -118,17 +82,16 @@ public final class AttachmentCipher {
     Decoder decoder = new Decoder(transfer.attachment());
     try {
       Optional<SecretKey> key =
-          decoder.readByte() == VERSION ? readContentKey(decoder) : Optional.empty();
+          decoder.readByte() == VERSION ? keyRing.readContentKey(decoder) : Optional.empty();
       if (key.isEmpty()) {
         return Optional.empty();
       }
-      Cipher cipher =
-          initializeCipher(
-              Cipher.DECRYPT_MODE, key.get(), decoder.readFixedBytes(NONCE_BYTES), transfer);
+      Bytes nonce = decoder.readFixedBytes(AesGcm.NONCE_BYTES);
       Bytes ciphertext =
           decoder.readFixedBytes(transfer.attachment().getLength() - decoder.getOffset());
       return Optional.of(
-          AttachmentCompression.decompressBytes(cipher.doFinal(ciphertext.toArray())));
+          AttachmentCompression.decompressBytes(
+              AesGcm.decryptBytes(key.get(), nonce, encodeAssociatedData(transfer), ciphertext)));
     } catch (DecodeException | GeneralSecurityException | DataFormatException _) {
       return Optional.empty();
     }
@@ -143,36 +106,15 @@ public final class AttachmentCipher {
             .toList());
   }
 
-  private Optional<SecretKey> readContentKey(Decoder decoder) {
-    Optional<SecretKey> key = Optional.empty();
-    for (int count = decoder.readByte(); count > 0; count--) {
-      Bytes recipient = decoder.readFixedBytes(RECIPIENT_BYTES);
-      if (key.isEmpty() && secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
-        key = keysByRecipient.getUnchecked(recipient.copy());
-      }
-    }
-    return key;
-  }
-
-  private Optional<SecretKey> unwrapKey(Bytes recipient) {
-    Bytes wrapped = recipient.slice(KEY_ID_BYTES, KeyWrapping.WRAPPED_KEY_BYTES);
-    return secretsByKeyId.get(recipient.slice(0, KEY_ID_BYTES)).stream()
-        .flatMap(secret -> KeyWrapping.unwrapKey(wrapped, secret).stream())
-        .findFirst()
-        .map(key -> new SecretKeySpec(key, "AES"));
-  }
-
   private static ContentKey createContentKey(List<Bytes> recipientKeys) {
-    byte[] key = generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
+    byte[] key = AesGcm.generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
     Encoder recipients = new Encoder();
     List<Bytes> usableKeys = new ArrayList<>();
     for (Bytes recipientKey : recipientKeys) {
-      KeyWrapping.wrapKey(key, recipientKey)
+      KeyRing.encodeRecipient(key, recipientKey)
           .ifPresent(
-              wrapped -> {
-                recipients
-                    .writeFixedBytes(recipientKey.slice(0, KEY_ID_BYTES))
-                    .writeFixedBytes(wrapped);
+              recipient -> {
+                recipients.writeFixedBytes(recipient);
                 usableKeys.add(recipientKey);
               });
     }
@@ -180,31 +122,11 @@ public final class AttachmentCipher {
   }
 
   /** Binds the accounts and the amount, so that a copy in another transfer does not decrypt. */
-  private static Cipher initializeCipher(int mode, SecretKey key, Bytes nonce, Transfer transfer)
-      throws GeneralSecurityException {
-    Cipher cipher = AES_GCM.get();
-    cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce.toArray()));
-    cipher.updateAAD(
-        new Encoder()
-            .write(transfer.payer())
-            .write(transfer.payee())
-            .writeLong(transfer.amount())
-            .toBytes()
-            .toArray());
-    return cipher;
-  }
-
-  private static byte[] generateBytes(int count) {
-    byte[] bytes = new byte[count];
-    RANDOM.nextBytes(bytes);
-    return bytes;
-  }
-
-  private static Cipher createCipher() {
-    try {
-      return Cipher.getInstance("AES/GCM/NoPadding");
-    } catch (GeneralSecurityException e) {
-      throw new AssertionError("every Java platform provides AES-GCM", e);
-    }
+  private static Bytes encodeAssociatedData(Transfer transfer) {
+    return new Encoder()
+        .write(transfer.payer())
+        .write(transfer.payee())
+        .writeLong(transfer.amount())
+        .toBytes();
   }
 }

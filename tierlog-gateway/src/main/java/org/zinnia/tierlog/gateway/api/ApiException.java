@@ -53,7 +53,7 @@ public final class ApiException extends RuntimeException {
             + key
             + (isBelowCutoff
                 ? " is below the cutoff, so it may have been paid, but no request can use it any more."
-                : " is forgotten or may be lost, so it may have been paid. Unless a look-up of the key names the cutoff, a request on its way can still use it, so first wait until that request has expired.")
+                : " is forgotten or may be lost, or is in a record that the gateway cannot decrypt, so it may have been paid. Unless a look-up of the key names the cutoff, a request on its way can still use it, so first wait until that request has expired.")
             + " Search /v1/members/{member}/statement-lines for it, or /v1/log for an instruction of a jar, from an index before its first request to the present. Pay under a new key only if that whole range is readable and lacks the key; if any of it is pruned, only your own records can decide. If /v1/payment-states returns a new_key_prefix, new keys need it");
   }
 

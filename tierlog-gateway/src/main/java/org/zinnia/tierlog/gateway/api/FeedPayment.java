@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ExecutedPayment;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
-import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.LoggedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -21,7 +22,7 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  * A transfer in a member's feed.
  *
  * @param idempotencyKey that of the member in {@code id}, if it has used a gateway and is the payer
- *     or the feed's member; otherwise null
+ *     or the feed's member, and if the gateway can decrypt it; otherwise null
  * @param attachment as the payer's caller sent it; empty if it is encrypted for other keys
  * @param time of the block that ordered it
  * @param leg with {@code currency}, null unless it is one leg of the instruction at {@code index}
@@ -52,21 +53,19 @@ public record FeedPayment(
       @Nullable CurrencyCode defaultCurrency) {
     LogEntry entry = executed.entry();
 
-    Optional<GatewayRecord> parsed = GatewayRecord.parse(entry.instruction());
-    Payment payment = parsed.map(GatewayRecord::payment).orElse(null);
+    LoggedRecord logged = cipher.readRecord(entry.instruction());
+    Payment payment = logged.findPayment();
     Transfer transfer = payment == null ? executed.transfer() : payment.transfer();
     CurrencyCode currency = executed.leg() == null ? defaultCurrency : executed.leg().currency();
     Optional<Bytes> attachment =
-        payment == null
-            ? Optional.of(parsed.isPresent() ? Bytes.EMPTY : transfer.attachment())
-            : cipher.readAttachment(payment);
+        payment == null ? findOtherAttachment(logged, transfer) : cipher.readAttachment(payment);
     // Another member's post or defunding has a key of that member's choice.
     int signer = entry.id().member();
     boolean showsKey = signer == transfer.payer().member() || signer == member;
     return new FeedPayment(
         entry.index(),
         entry.id(),
-        showsKey ? parsed.map(GatewayRecord::findKey).orElse(null) : null,
+        showsKey ? logged.findKey() : null,
         transfer.payer(),
         transfer.payee(),
         transfer.amount(),
@@ -79,6 +78,22 @@ public record FeedPayment(
         Instant.ofEpochMilli(executed.timestampMs()),
         executed.leg() == null ? null : executed.leg().index(),
         executed.leg() == null ? null : executed.leg().currency().toString());
+  }
+
+  /** Returns the attachment of what is no gateway's payment, or empty if it cannot be decrypted. */
+  private static Optional<Bytes> findOtherAttachment(LoggedRecord logged, Transfer transfer) {
+    Bytes instruction = logged.instruction();
+    if (instruction == null) {
+      return RecordCipher.hasEncryptedAttachment(transfer.attachment())
+          ? Optional.empty()
+          : Optional.of(Bytes.EMPTY);
+    }
+    if (logged.content().isPresent()) {
+      return Optional.of(Bytes.EMPTY);
+    }
+    return Optional.of(
+        (Transfer.parseHeader(instruction) == null ? transfer : Transfer.parse(instruction))
+            .attachment());
   }
 
   static @Nullable Instant convertExpiry(long expiresAtMs) {

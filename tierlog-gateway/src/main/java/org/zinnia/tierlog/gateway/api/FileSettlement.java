@@ -247,6 +247,7 @@ public final class FileSettlement {
                             router.submitUntilAccepted(
                                 batch.size(),
                                 () -> encryptForCurrentKeys(batch, configurationNumber, deadlineNs),
+                                caller.getName(),
                                 deadlineNs))))
         .flatMap(List::stream)
         .forEach(result -> resultsByKey.put(result.idempotencyKey(), result));

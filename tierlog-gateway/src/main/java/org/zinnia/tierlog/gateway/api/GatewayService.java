@@ -179,6 +179,11 @@ public final class GatewayService {
           payment.idempotencyKey(),
           member);
     }
+    // An attachment is encrypted for its payee, which may have joined since the last read.
+    int memberCount = identity.getConfiguration().memberships().size();
+    if (payments.stream().anyMatch(payment -> payment.transfer().payee().member() >= memberCount)) {
+      awaitResult(floorRefreshes.requestRead(), createDeadlineNs());
+    }
     return submitRecords(caller, payments, waitsForOutcomes);
   }
 
@@ -200,7 +205,9 @@ public final class GatewayService {
               caller,
               records,
               deadlineNs,
-              () -> termGuard.runInOneTerm(() -> router.submitPayments(records, deadlineNs)));
+              () ->
+                  termGuard.runInOneTerm(
+                      () -> router.submitPayments(records, caller.getName(), deadlineNs)));
       Map<Long, OutcomeCode> outcomes = new HashMap<>();
       if (waitsForOutcomes) {
         List<Long> indexes =

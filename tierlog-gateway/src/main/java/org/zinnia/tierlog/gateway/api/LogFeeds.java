@@ -24,8 +24,9 @@ import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.iso20022.Participants;
-import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.LoggedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.gateway.payment.StreamSet;
 import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
@@ -61,27 +62,39 @@ public final class LogFeeds {
   }
 
   /**
+   * The request for which a gateway has ordered an instruction. Its fields are null for any other
+   * instruction.
+   *
+   * @param caller null unless the instruction is of this gateway's member, and names one
+   * @param keyUnreadable true if no secret decrypts the key, and otherwise null
+   */
+  public record Origin(
+      @Nullable String idempotencyKey, @Nullable String caller, @Nullable Boolean keyUnreadable) {
+    static final Origin NONE = new Origin(null, null, null);
+    static final Origin UNREADABLE = new Origin(null, null, true);
+  }
+
+  /**
    * A log entry, and the time of its block.
    *
-   * @param idempotencyKey null unless a gateway of this gateway's member has ordered it for a
-   *     caller
+   * @param origin {@link Origin#NONE} for another member's entry
    */
   public record FeedEntry(
       long index,
       InstructionId id,
-      @Nullable String idempotencyKey,
+      @JsonUnwrapped Origin origin,
       Bytes instruction,
       Instant time) {}
 
   /**
    * A statement line, with what the gateway knows about it.
    *
-   * @param idempotencyKey null unless a gateway of the feed's member has ordered the line
+   * @param origin {@link Origin#NONE} unless the feed's member has ordered the line
    * @param expiryCursor for the first line of an expiry, the cursor of a feed that starts with it
    */
   public record FeedLine(
       @JsonUnwrapped StatementLine line,
-      @Nullable String idempotencyKey,
+      @JsonUnwrapped Origin origin,
       @JsonIgnore @Nullable FeedCursor expiryCursor) {}
 
   /** Entries that are consecutive in the log. A feed resumes at {@code nextCursor}. */
@@ -126,8 +139,14 @@ public final class LogFeeds {
     return cursor.isEmpty() ? FeedCursor.createAtIndex(firstIndex) : FeedCursor.parse(cursor);
   }
 
-  /** Blocks until {@code sink} has had every entry from {@code start} to {@code endIndex}. */
-  public void followLog(FeedCursor start, long endIndex, Consumer<EntryPage> sink) {
+  /**
+   * Blocks until {@code sink} has had every entry from {@code start} to {@code endIndex}.
+   *
+   * @param allowsUnreadableKeys if false, the feed fails at a record of this gateway's member that
+   *     it cannot decrypt, so that no search takes that key for absent
+   */
+  public void followLog(
+      FeedCursor start, long endIndex, boolean allowsUnreadableKeys, Consumer<EntryPage> sink) {
     FeedLagMonitor lagMonitor = new FeedLagMonitor(client);
     Runnable termCheck = termGuard.createTermCheck();
     readPages(
@@ -135,7 +154,10 @@ public final class LogFeeds {
         endIndex,
         (entries, next) -> {
           EntryPage page =
-              new EntryPage(addTimes(entries, lagMonitor), next.firstIndex(), next.toString());
+              new EntryPage(
+                  describeEntries(entries, allowsUnreadableKeys, lagMonitor),
+                  next.firstIndex(),
+                  next.toString());
           termCheck.run();
           sink.accept(page);
         });
@@ -168,7 +190,11 @@ public final class LogFeeds {
 
   /** Like {@link #followLog}, for everything that the ledger has done for {@code member}. */
   public void followStatementLines(
-      int member, FeedCursor start, long endIndex, Consumer<LinePage> sink) {
+      int member,
+      FeedCursor start,
+      long endIndex,
+      boolean allowsUnreadableKeys,
+      Consumer<LinePage> sink) {
     StatementLineReader reader = new StatementLineReader(client, member);
     Runnable termCheck = termGuard.createTermCheck();
     readPaymentPages(
@@ -176,7 +202,8 @@ public final class LogFeeds {
         start,
         endIndex,
         page -> {
-          List<FeedLine> lines = describeLines(member, page, reader.readLines(page));
+          List<FeedLine> lines =
+              describeLines(member, page, reader.readLines(page), allowsUnreadableKeys);
           termCheck.run();
           sink.accept(new LinePage(lines, page.nextIndex(), page.nextCursor().toString()));
         });
@@ -241,7 +268,8 @@ public final class LogFeeds {
     }
   }
 
-  private List<FeedEntry> addTimes(List<LogEntry> entries, FeedLagMonitor lagMonitor) {
+  private List<FeedEntry> describeEntries(
+      List<LogEntry> entries, boolean allowsUnreadableKeys, FeedLagMonitor lagMonitor) {
     List<FeedEntry> timedEntries = new ArrayList<>();
     BlockBounds block = null;
     for (LogEntry entry : entries) {
@@ -254,20 +282,23 @@ public final class LogFeeds {
           new FeedEntry(
               entry.index(),
               entry.id(),
-              findKey(identity.member(), entry),
+              readOrigin(identity.member(), entry, allowsUnreadableKeys),
               entry.instruction(),
               Instant.ofEpochMilli(block.timestampMs())));
     }
     return timedEntries;
   }
 
-  private static List<FeedLine> describeLines(
-      int member, PaymentFeed.Page page, List<StatementLine> lines) {
-    Map<InstructionId, String> keys = new HashMap<>();
+  private List<FeedLine> describeLines(
+      int member, PaymentFeed.Page page, List<StatementLine> lines, boolean allowsUnreadableKeys) {
+    Map<InstructionId, Origin> origins = new HashMap<>();
     Stream.concat(
             page.payments().stream().map(ExecutedPayment::entry),
             page.otherEvents().stream().flatMap(event -> Stream.ofNullable(event.instruction())))
-        .forEach(entry -> keys.computeIfAbsent(entry.id(), _ -> findKey(member, entry)));
+        .forEach(
+            entry ->
+                origins.computeIfAbsent(
+                    entry.id(), _ -> readOrigin(member, entry, allowsUnreadableKeys)));
     Map<Long, FeedCursor> expiryCursors = new HashMap<>();
     page.otherEvents().stream()
         .filter(event -> event.isExpiry())
@@ -278,16 +309,31 @@ public final class LogFeeds {
           line.kind() == StatementLine.Kind.EXPIRY
               ? expiryCursors.remove(line.reservationId())
               : null;
-      described.add(new FeedLine(line, keys.get(line.id()), cursor));
+      described.add(new FeedLine(line, origins.getOrDefault(line.id(), Origin.NONE), cursor));
     }
     return described;
   }
 
   /** Each member has its own keys, so another member's equal key must not match a search. */
-  private static @Nullable String findKey(int member, LogEntry entry) {
-    return entry.id().member() == member
-        ? GatewayRecord.parse(entry.instruction()).map(GatewayRecord::findKey).orElse(null)
-        : null;
+  private Origin readOrigin(int member, LogEntry entry, boolean allowsUnreadableKeys) {
+    if (entry.id().member() != member) {
+      return Origin.NONE;
+    }
+    LoggedRecord logged = cipher.readRecord(entry.instruction());
+    boolean isOwn = member == identity.member();
+    if (!logged.isUnreadable()) {
+      return new Origin(logged.findKey(), isOwn ? logged.caller() : null, null);
+    }
+    if (!StreamSet.isGatewayStream(entry.id().stream())) {
+      return Origin.NONE;
+    }
+    if (isOwn && !allowsUnreadableKeys) {
+      throw new ApiException(
+          ApiException.Kind.OUTCOME_UNKNOWN,
+          "no key decrypts the record at index %d, so it may have any idempotency key. Copy the decryption key of that time into the directory of --key, and restart. With allow_unreadable_keys=true the feed continues, but cannot show that a key is unused"
+              .formatted(entry.index()));
+    }
+    return Origin.UNREADABLE;
   }
 
   private <T> T awaitRead(CompletableFuture<T> read) {

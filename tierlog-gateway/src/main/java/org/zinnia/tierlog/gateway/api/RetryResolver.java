@@ -20,6 +20,7 @@ import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
+import org.zinnia.tierlog.gateway.payment.LoggedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
@@ -66,7 +67,7 @@ final class RetryResolver {
         results.put(
             transaction.position(),
             new StatusReport.Unknown(
-                "the gateway has lost or forgotten keys, and this may be one"));
+                "the gateway has lost or forgotten keys, or cannot decrypt them, and this may be one"));
       } else if (transaction.payment() != null && result.status() != SubmitResult.Status.CONFLICT) {
         results.put(transaction.position(), new StatusReport.Ordered(result.index()));
       } else {
@@ -134,7 +135,13 @@ final class RetryResolver {
   }
 
   private LogResult compareEntry(FileTransaction transaction, LogEntry entry) {
-    Optional<GatewayRecord> parsed = GatewayRecord.parse(entry.instruction());
+    LoggedRecord logged = cipher.readRecord(entry.instruction());
+    if (logged.isUnreadable()) {
+      return new StatusReport.Unknown(
+          "it cannot be compared with the record at index %d: the gateway needs the decryption key of that time as --previous-key"
+              .formatted(entry.index()));
+    }
+    Optional<GatewayRecord> parsed = logged.content();
     RejectionRecord rejection = parsed.map(GatewayRecord::rejection).orElse(null);
     if (rejection != null) {
       return new StatusReport.Rejected(entry.index(), rejection.reasonCode());

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.DatedKeys;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyGap;
@@ -49,9 +50,10 @@ public final class WriterRouter {
   }
 
   /** Fails as {@code INVALID} or {@code OVERLOADED} only if it has submitted nothing. */
-  public List<SubmitResult> submitPayments(List<? extends KeyedRecord> payments, long deadlineNs) {
+  public List<SubmitResult> submitPayments(
+      List<? extends KeyedRecord> payments, String caller, long deadlineNs) {
 
-    Submission submission = new Submission(payments.size(), () -> payments, deadlineNs);
+    Submission submission = new Submission(payments.size(), () -> payments, caller, deadlineNs);
     List<SubmitResult> results = submission.fetchResults();
     if (submission.hasAmbiguousReplay) {
       throw new ApiException(
@@ -70,8 +72,8 @@ public final class WriterRouter {
    *     anew
    */
   List<SubmitResult> submitUntilAccepted(
-      int count, Supplier<List<? extends KeyedRecord>> payments, long deadlineNs) {
-    Submission submission = new Submission(count, payments, deadlineNs);
+      int count, Supplier<List<? extends KeyedRecord>> payments, String caller, long deadlineNs) {
+    Submission submission = new Submission(count, payments, caller, deadlineNs);
     submission.isRefusable = false;
     List<SubmitResult> results = submission.fetchResults();
     metrics.recordResults(results);
@@ -88,7 +90,7 @@ public final class WriterRouter {
 
   /** Returns once the log holds each of {@code rejections}, whichever request saved it. */
   List<SubmitResult> saveRejections(List<RejectionRecord> rejections, long deadlineNs) {
-    Submission submission = new Submission(rejections.size(), () -> rejections, deadlineNs);
+    Submission submission = new Submission(rejections.size(), () -> rejections, null, deadlineNs);
     submission.isRefusable = false;
     return submission.fetchResults();
   }
@@ -163,6 +165,7 @@ public final class WriterRouter {
   /** The attempts of one request. */
   private final class Submission {
     private final Supplier<List<? extends KeyedRecord>> payments;
+    private final @Nullable String caller;
     private final long deadlineNs;
 
     /** No payment that this request saves has a lower index. */
@@ -178,8 +181,13 @@ public final class WriterRouter {
     /** Whether a failed attempt may have saved a payment that a later one found as replayed. */
     private boolean hasAmbiguousReplay;
 
-    Submission(int count, Supplier<List<? extends KeyedRecord>> payments, long deadlineNs) {
+    Submission(
+        int count,
+        Supplier<List<? extends KeyedRecord>> payments,
+        @Nullable String caller,
+        long deadlineNs) {
       this.payments = payments;
+      this.caller = caller;
       this.deadlineNs = deadlineNs;
       this.unsavedPositions = IntStream.range(0, count).boxed().toList();
     }
@@ -206,7 +214,7 @@ public final class WriterRouter {
       try {
         answers =
             awaitUnlessRefused(
-                store.submitPayments(unsavedPositions.stream().map(records::get).toList()));
+                store.submitPayments(unsavedPositions.stream().map(records::get).toList(), caller));
       } catch (ApiException e) {
         hasFailedAttempt = true;
         throw e;

@@ -266,6 +266,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                 .followLog(
                     LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                    request.getAllowUnreadableKeys(),
                     page ->
                         ResponseSplitter.splitEntries(Messages.encodeEntries(page)).forEach(sink)));
   }
@@ -367,6 +368,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
                     request.getMember(),
                     LogFeeds.parseStart(request.getCursor(), request.getFirstIndex()),
                     request.hasEndIndex() ? request.getEndIndex() : LogFeeds.NO_END_INDEX,
+                    request.getAllowUnreadableKeys(),
                     page -> ResponseSplitter.splitLines(page).forEach(sink)));
   }
 

@@ -145,7 +145,9 @@ final class Messages {
           .addEntriesBuilder()
           .setIndex(entry.index())
           .setId(entry.id().toString())
-          .setIdempotencyKey(Objects.requireNonNullElse(entry.idempotencyKey(), ""))
+          .setIdempotencyKey(Objects.requireNonNullElse(entry.origin().idempotencyKey(), ""))
+          .setCaller(Objects.requireNonNullElse(entry.origin().caller(), ""))
+          .setKeyUnreadable(entry.origin().keyUnreadable() != null)
           .setTime(entry.time().toString())
           .setInstruction(wrapBytes(entry.instruction()));
     }
@@ -193,7 +195,9 @@ final class Messages {
               .addLinesBuilder()
               .setIndex(line.index())
               .setId(Objects.toString(line.id(), ""))
-              .setIdempotencyKey(Objects.requireNonNullElse(feedLine.idempotencyKey(), ""))
+              .setIdempotencyKey(Objects.requireNonNullElse(feedLine.origin().idempotencyKey(), ""))
+              .setCaller(Objects.requireNonNullElse(feedLine.origin().caller(), ""))
+              .setKeyUnreadable(feedLine.origin().keyUnreadable() != null)
               .setTime(line.time().toString())
               .setKind(LineKind.valueOf("LINE_KIND_" + line.kind()))
               .setPayer(Objects.toString(line.payer(), ""))

@@ -64,6 +64,7 @@ record HttpApi(
   private static final String FIRST_INDEX = "first_index";
   private static final String END_INDEX = "end_index";
   private static final String EXPIRES_AT = "expires_at";
+  private static final String ALLOW_UNREADABLE_KEYS = "allow_unreadable_keys";
   private static final String PROVE = "prove";
   private static final String CURSOR = "cursor";
   private static final String FIRST_EPOCH = "first_epoch";
@@ -118,7 +119,14 @@ record HttpApi(
               CURSOR,
               ApplicationApi.FIRST_BATCH),
           new Route("GET", "/v1/accounts/{account}/balance", HttpApi::getBalance),
-          new Route("GET", "/v1/log", HttpApi::followLog, CURSOR, FIRST_INDEX, END_INDEX),
+          new Route(
+              "GET",
+              "/v1/log",
+              HttpApi::followLog,
+              CURSOR,
+              FIRST_INDEX,
+              END_INDEX,
+              ALLOW_UNREADABLE_KEYS),
           new Route(
               "GET",
               "/v1/members/{member}/incoming-payments",
@@ -139,7 +147,8 @@ record HttpApi(
               HttpApi::followStatementLines,
               CURSOR,
               FIRST_INDEX,
-              END_INDEX),
+              END_INDEX,
+              ALLOW_UNREADABLE_KEYS),
           new Route(
               "GET", "/v1/members/{member}/feed-page", HttpApi::getFeedPage, CURSOR, FIRST_EPOCH),
           new Route("GET", "/v1/members/{member}/statement", HttpApi::getStatement, SINCE, AS_OF),
@@ -197,7 +206,9 @@ record HttpApi(
   }
 
   private void followLog() {
-    service.getFeeds().followLog(parseStart(), getEndIndex(), this::sendPage);
+    service
+        .getFeeds()
+        .followLog(parseStart(), getEndIndex(), allowsUnreadableKeys(), this::sendPage);
   }
 
   private void followPayments(PaymentFilter filter) {
@@ -209,7 +220,8 @@ record HttpApi(
   private void followStatementLines() {
     service
         .getFeeds()
-        .followStatementLines(parseMember(), parseStart(), getEndIndex(), this::sendPage);
+        .followStatementLines(
+            parseMember(), parseStart(), getEndIndex(), allowsUnreadableKeys(), this::sendPage);
   }
 
   private void getFeedPage() {
@@ -264,6 +276,16 @@ record HttpApi(
         pathValue,
         Limits.MAX_MEMBERS - 1);
     return Integer.parseInt(pathValue);
+  }
+
+  private boolean allowsUnreadableKeys() {
+    String text = Objects.requireNonNullElse(exchange.getQueryText(ALLOW_UNREADABLE_KEYS), "false");
+    Checks.checkArgument(
+        text.matches("true|false"),
+        "%s is \"%s\", expected true or false",
+        ALLOW_UNREADABLE_KEYS,
+        text);
+    return text.equals("true");
   }
 
   private String getCursor() {

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,12 +29,19 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
  *
  * <pre>
  * file    = content | receipt | length of the receipt (4)
- * content = log term (8) | length of the summary (4) | summary | rows | 0 (1)
+ * content = log term (8) | length of the summary (4) | summary | rows | end
+ * end     = 0 (1), or else 255 (1) | salt (16)
  * row     = length of the key (1) | key | length of the value (1) | value
  * </pre>
  */
 record CheckpointFile(Path path) {
   private static final int MAX_FIELD_BYTES = 64 << 20;
+
+  /** No row's key has this length. */
+  private static final int SALT_MARKER = 255;
+
+  private static final int SALT_BYTES = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   /** What the table covered, and the log's term at that time. */
   record Header(long logTerm, TableSummary summary) {}
@@ -41,8 +49,12 @@ record CheckpointFile(Path path) {
   /** A key and a value as {@link RowCodec} encodes them. */
   record Row(Bytes key, Bytes value) {}
 
-  /** Creates the file without its receipt, and returns the digest of its content. */
-  Bytes writeContent(Header header, Iterator<Row> rows) throws IOException {
+  /**
+   * Creates the file without its receipt, and returns the digest of its content.
+   *
+   * @param isSalted keeps other members from testing guessed keys against that digest
+   */
+  Bytes writeContent(Header header, Iterator<Row> rows, boolean isSalted) throws IOException {
     try (HashingOutputStream hashing =
             new HashingOutputStream(Hashing.sha256(), Files.newOutputStream(path));
         DataOutputStream out = new DataOutputStream(new BufferedOutputStream(hashing))) {
@@ -57,7 +69,10 @@ record CheckpointFile(Path path) {
           out.write(field.toArray());
         }
       }
-      out.writeByte(0);
+      out.writeByte(isSalted ? SALT_MARKER : 0);
+      byte[] salt = new byte[isSalted ? SALT_BYTES : 0];
+      RANDOM.nextBytes(salt);
+      out.write(salt);
       out.flush();
       return Bytes.wrap(hashing.hash().asBytes());
     }
@@ -110,6 +125,10 @@ record CheckpointFile(Path path) {
         DataInputStream in = new DataInputStream(hashing)) {
       readHeader(in);
       for (int length = in.readUnsignedByte(); length > 0; length = in.readUnsignedByte()) {
+        if (length == SALT_MARKER) {
+          in.readFully(new byte[SALT_BYTES]);
+          break;
+        }
         consumer.accept(
             new Row(
                 Bytes.wrap(in.readNBytes(length)),

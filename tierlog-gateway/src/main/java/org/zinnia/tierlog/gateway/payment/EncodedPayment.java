@@ -15,6 +15,10 @@ record EncodedPayment(
   /** Identifies a pending record of a key prefix. */
   static final String PREFIX_KEY = " prefix";
 
+  EncodedPayment withInstruction(Bytes other) {
+    return new EncodedPayment(key, other, digest, rejectionKey, isMessage);
+  }
+
   SignedKeys.Key toSignedKey() {
     return new SignedKeys.Key(key, key.equals(CUTOFF_KEY) ? instruction : digest, isMessage);
   }

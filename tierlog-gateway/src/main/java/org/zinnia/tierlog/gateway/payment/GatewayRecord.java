@@ -176,7 +176,10 @@ public record GatewayRecord(
         .map(_ -> instruction.slice(ENVELOPE_BYTES, instruction.getLength() - ENVELOPE_BYTES));
   }
 
-  /** Returns empty for an instruction that no gateway wrote. */
+  /**
+   * Returns empty for an instruction that no gateway wrote, and for one that is still encrypted.
+   * {@link MessageCipher#readRecord} tells them apart.
+   */
   public static Optional<GatewayRecord> parse(Bytes instruction) {
     try {
       if (hasMagicAt(instruction, 0)) {

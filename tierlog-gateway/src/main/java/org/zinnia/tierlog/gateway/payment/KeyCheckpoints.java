@@ -26,6 +26,7 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.PrunedHistoryException;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -56,6 +57,9 @@ public final class KeyCheckpoints {
 
     /** Returns the protocol version of the genesis. */
     int getFirstProtocolVersion();
+
+    /** Returns the protocol version as of the latest answer. */
+    int getProtocolVersion();
 
     /** Returns the proven horizon if {@code id} is below it, and otherwise empty. */
     CompletableFuture<Optional<PrunedHistoryException>> findHorizonAbove(InstructionId id);
@@ -189,7 +193,10 @@ public final class KeyCheckpoints {
       Bytes digest =
           table.readSnapshot(
               (summary, rows) ->
-                  draft.writeContent(new CheckpointFile.Header(logTerm, summary), rows));
+                  draft.writeContent(
+                      new CheckpointFile.Header(logTerm, summary),
+                      rows,
+                      log.getProtocolVersion() >= ProtocolVersion.ENCRYPTED_RECORDS));
       SavedPayment saved =
           orderRecord.apply(GatewayRecord.encodeCheckpoint(digest, log.estimateTimeMs())).join();
       draft.appendReceipt(log.fetchReceipt(saved.id()).join());

@@ -21,9 +21,9 @@ import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 
 /**
- * The pruned or lost records that a {@link KeyTable} has skipped. They may hold any key but two
- * sorts: one that is dated too late for a writer to have accepted it then, and one that starts with
- * a random prefix that was drawn afterwards.
+ * The pruned, lost or {@link UnreadableRecords unreadable} records that a {@link KeyTable} has
+ * skipped. They may hold any key but two sorts: one that is dated too late for a writer to have
+ * accepted it then, and one that starts with a random prefix that was drawn afterwards.
  *
  * @param ranges disjoint
  * @param prefixesByIndex the prefixes that records have announced

@@ -36,6 +36,7 @@ public final class KeyIndex {
   private final CutoffPolicy cutoffs;
   private final Optional<KeyCheckpoints> checkpoints;
   private final LostRanges lostRanges;
+  private final UnreadableRecords unreadableRecords;
   private volatile long verifiedTerm;
   private volatile boolean isUpToDate;
   private volatile boolean isIncomplete;
@@ -87,7 +88,10 @@ public final class KeyIndex {
     this.member = writableStreams.member();
     this.table = new MonitoredKeyTable(table);
     this.cipher = cipher;
-    this.lostRanges = new LostRanges(log, member);
+    this.lostRanges =
+        new LostRanges(
+            log, member, entry -> !cipher.readRecord(entry.instruction()).isUnreadable());
+    this.unreadableRecords = new UnreadableRecords(log, this.table);
     this.cutoffs = new CutoffPolicy(retention);
   }
 
@@ -101,7 +105,7 @@ public final class KeyIndex {
     return table.findStall();
   }
 
-  /** Returns the pruned or lost records that the table has skipped. */
+  /** Returns the pruned, lost or unreadable records that the table has skipped. */
   public Optional<KeyGap> getGap() {
     return table.getGap();
   }
@@ -334,7 +338,13 @@ public final class KeyIndex {
 
   private KeyRecovery createRecovery(Map<Integer, Long> endSequences) {
     return new KeyRecovery(
-        log, StreamSet.createReserved(member), table, cipher, endSequences, verifiedTerm);
+        log,
+        StreamSet.createReserved(member),
+        table,
+        cipher,
+        unreadableRecords,
+        endSequences,
+        verifiedTerm);
   }
 
   /** No replica can show the record that has taken the identifier of such an anchor. */
@@ -372,7 +382,7 @@ public final class KeyIndex {
     checkpoints.ifPresent(KeyCheckpoints::clearUnindexedIds);
     TableAnchor.checkTerm(log, generation.logTerm());
     PaymentWriter writer =
-        new PaymentWriter(log, writableStreams, generation, table, cutoffs, executor);
+        new PaymentWriter(log, writableStreams, generation, table, cipher, cutoffs, executor);
     writer.orderStart();
     return writer;
   }

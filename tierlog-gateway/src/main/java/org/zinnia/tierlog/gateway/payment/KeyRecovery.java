@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 
@@ -21,7 +22,7 @@ final class KeyRecovery {
   private static final Logger LOGGER = System.getLogger(KeyRecovery.class.getName());
   private static final long PROGRESS_INTERVAL_NS = TimeUnit.SECONDS.toNanos(5);
 
-  /** An ISO 20022 record costs a decryption. For fewer records, waking other threads costs more. */
+  /** A record costs a decryption. For fewer records, waking other threads costs more. */
   private static final int MIN_PARALLEL_RECORDS = 256;
 
   private static final int MIN_SINGLE_READS = 256;
@@ -31,6 +32,7 @@ final class KeyRecovery {
   private final KeyTable table;
   private final Optional<LegacyTable> legacyTable;
   private final MessageCipher cipher;
+  private final UnreadableRecords unreadableRecords;
   private final long logTerm;
   private final Map<Integer, Long> endSequences;
   private final Map<Integer, Long> nextSequences = new HashMap<>();
@@ -55,6 +57,7 @@ final class KeyRecovery {
       StreamSet streams,
       KeyTable table,
       MessageCipher cipher,
+      UnreadableRecords unreadableRecords,
       Map<Integer, Long> endSequences,
       long logTerm) {
     this.log = log;
@@ -63,6 +66,7 @@ final class KeyRecovery {
     this.legacyTable = table.findLegacyTable();
     this.expectsLostRecords = legacyTable.isPresent();
     this.cipher = cipher;
+    this.unreadableRecords = unreadableRecords;
     this.logTerm = logTerm;
     this.endSequences = endSequences;
   }
@@ -154,7 +158,7 @@ final class KeyRecovery {
     }
   }
 
-  /** Adds consecutive {@code records} of one stream that the table has skipped. */
+  /** Adds consecutive readable {@code records} of one stream that the table has skipped. */
   void storeSkippedRecords(List<LogEntry> records) {
     storeRecords(records);
     InstructionId firstId = records.getFirst().id();
@@ -167,15 +171,25 @@ final class KeyRecovery {
   }
 
   private void storeRecords(List<LogEntry> records) {
+    List<LoggedRecord> contents =
+        streamOffsets(records)
+            .mapToObj(offset -> cipher.readRecord(records.get(offset).instruction()))
+            .toList();
     table.raiseAnchor(TableAnchor.createNext(log, logTerm, records.getLast()));
+    unreadableRecords.skipRecords(records, contents);
     records.forEach(
         entry -> GatewayRecord.parseCutoffMs(entry.instruction()).ifPresent(table::raiseCutoff));
     KeyGap.recordPrefixes(table, records);
     addLatestRows(
-        (records.size() >= MIN_PARALLEL_RECORDS ? records.parallelStream() : records.stream())
-            .map(this::createRow)
+        streamOffsets(records)
+            .mapToObj(offset -> createRow(records.get(offset), contents.get(offset)))
             .flatMap(Optional::stream)
             .toList());
+  }
+
+  private static IntStream streamOffsets(List<LogEntry> records) {
+    IntStream offsets = IntStream.range(0, records.size());
+    return records.size() >= MIN_PARALLEL_RECORDS ? offsets.parallel() : offsets;
   }
 
   /** Releases before 0.4.0 paid a key again after its retention. Its latest payment counts. */
@@ -205,8 +219,8 @@ final class KeyRecovery {
     return records;
   }
 
-  private Optional<KeyTable.Row> createRow(LogEntry entry) {
-    GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
+  private Optional<KeyTable.Row> createRow(LogEntry entry, LoggedRecord logged) {
+    GatewayRecord parsed = logged.content().orElse(null);
     if (parsed != null && parsed.rejection() != null) {
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), RejectionRecord.DIGEST);
       return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), saved, false));

@@ -9,25 +9,29 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 
 /**
- * Finds the extent of records that no replica serves, and notices when they are served again. A
- * loss has no proof, and may be an archive's outage. Thread-safe.
+ * Finds the extent of records that no replica serves, and notices when skipped records are served
+ * and readable again. A loss has no proof, and may be an archive's outage. Thread-safe.
  */
 final class LostRanges {
   private static final Duration PROBE_INTERVAL = Duration.ofSeconds(20);
   private static final int PARALLEL_READS = 32;
+  private static final int MIN_PAGED_RECORDS = 1024;
 
   private final LogAccess log;
   private final int member;
+  private final Predicate<LogEntry> isReadable;
   private CompletableFuture<Boolean> probe = CompletableFuture.completedFuture(false);
   private long nextProbeNs = System.nanoTime();
 
-  LostRanges(LogAccess log, int member) {
+  LostRanges(LogAccess log, int member, Predicate<LogEntry> isReadable) {
+    this.isReadable = isReadable;
     this.log = log;
     this.member = member;
   }
@@ -76,7 +80,7 @@ final class LostRanges {
           gap.ranges().stream()
               .map(
                   range ->
-                      findEntry(range.stream(), range.firstSequence())
+                      findReadableEntry(range.stream(), range.firstSequence())
                           .handle((entry, failure) -> failure == null && entry.isPresent()))
               .reduce(
                   CompletableFuture.completedFuture(false),
@@ -94,7 +98,8 @@ final class LostRanges {
     }
     var firstReads =
         gap.ranges().stream()
-            .map(range -> Map.entry(range, findEntry(range.stream(), range.firstSequence())))
+            .map(
+                range -> Map.entry(range, findReadableEntry(range.stream(), range.firstSequence())))
             .toList();
     for (var firstRead : firstReads) {
       if (firstRead.getValue().join().isPresent()) {
@@ -104,10 +109,11 @@ final class LostRanges {
   }
 
   private void readRange(KeyGap.SkippedRange range, Consumer<List<LogEntry>> consumer) {
-    for (long first = range.firstSequence(); first < range.endSequence(); first += PARALLEL_READS) {
+    long first = range.firstSequence();
+    while (first < range.endSequence()) {
       var reads =
           LongStream.range(first, Math.min(first + PARALLEL_READS, range.endSequence()))
-              .mapToObj(sequence -> findEntry(range.stream(), sequence))
+              .mapToObj(sequence -> findReadableEntry(range.stream(), sequence))
               .toList();
       List<LogEntry> entries = new ArrayList<>();
       reads.stream()
@@ -120,7 +126,40 @@ final class LostRanges {
       if (entries.size() < reads.size()) {
         return;
       }
+      first = readPagesAfter(entries.getLast(), range.endSequence(), consumer);
     }
+  }
+
+  /**
+   * Reads the log while it has the next records of the stream of {@code previous}, and many remain
+   * below {@code endSequence}. Returns the first sequence that {@code consumer} has not had.
+   */
+  private long readPagesAfter(
+      LogEntry previous, long endSequence, Consumer<List<LogEntry>> consumer) {
+    long sequence = previous.id().sequence() + 1;
+    long index = previous.index() + 1;
+    while (endSequence - sequence >= MIN_PAGED_RECORDS) {
+      List<LogEntry> page = log.readEntries(index).join();
+      List<LogEntry> records =
+          page.stream()
+              .filter(
+                  entry ->
+                      entry.id().member() == member
+                          && entry.id().stream() == previous.id().stream())
+              .takeWhile(entry -> entry.id().sequence() < endSequence && isReadable.test(entry))
+              .toList();
+      if (records.isEmpty() || records.getFirst().id().sequence() != sequence) {
+        break;
+      }
+      consumer.accept(records);
+      sequence += records.size();
+      index += page.size();
+    }
+    return sequence;
+  }
+
+  private CompletableFuture<Optional<LogEntry>> findReadableEntry(long stream, long sequence) {
+    return findEntry(stream, sequence).thenApply(entry -> entry.filter(isReadable));
   }
 
   /** A lost record takes seconds to probe, so this reads at doubling and at equal distances. */

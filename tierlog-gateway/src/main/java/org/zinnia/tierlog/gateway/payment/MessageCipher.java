@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Collections;
@@ -9,22 +10,26 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
+import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
-/** Creates and reads payments whose attachment is an encrypted pacs.008. Thread-safe. */
+/** Encrypts and decrypts a member's records, and the pacs.008 messages in them. Thread-safe. */
 public final class MessageCipher {
   private static final String TRANSACTION_TAG = "<CdtTrfTxInf>";
 
   private final AttachmentCipher cipher;
+  private final RecordCipher records;
   private final List<Bytes> publicKeys;
   private final Supplier<Configuration> configuration;
 
   public MessageCipher(List<Bytes> decryptionSecrets, Supplier<Configuration> configuration) {
     this.cipher = new AttachmentCipher(decryptionSecrets);
+    this.records = new RecordCipher(decryptionSecrets);
     this.publicKeys =
         decryptionSecrets.stream()
             .map(secret -> new NativeEd25519Scheme().createSigner(secret).getPublicKey())
@@ -78,6 +83,41 @@ public final class MessageCipher {
         payment.currency(),
         payment.rejectionId());
   }
+
+  /** Returns what {@code instruction}, an entry of the log, holds for this member. */
+  public LoggedRecord readRecord(Bytes instruction) {
+    return records
+        .decryptRecord(instruction)
+        .map(
+            plain ->
+                new LoggedRecord(
+                    plain.instruction(), GatewayRecord.parse(plain.instruction()), plain.caller()))
+        .orElse(LoggedRecord.UNREADABLE);
+  }
+
+  /**
+   * Returns the {@code instruction} of {@code keyed} as {@code member} signs it. It stays plain
+   * while gateways of an earlier release may have to read it.
+   */
+  Bytes encryptRecord(KeyedRecord keyed, Bytes instruction, int member, @Nullable String caller) {
+    Configuration current = configuration.get();
+    if (current.version() < ProtocolVersion.ENCRYPTED_RECORDS) {
+      return instruction;
+    }
+    
+    return records.encryptRecord(
+        new RecordCipher.Plaintext(instruction, caller), member, selectPayee(keyed, member), current);
+}
+
+/** Returns the one other member that {@code keyed} pays, or else {@code member}. Each new set of several payees would cost a public-key operation for each of them. */
+private static int selectPayee(KeyedRecord keyed, int member) {
+if (keyed instanceof KeyedInstruction(_, LedgerInstruction instruction)) {
+List<Integer> payees = instruction.listSettledLegs(member).stream().filter(leg -> leg.payer().member() == member)
+.map(leg -> leg.payee().member()).filter(payee -> payee != member).distinct().toList();
+return payees.size() == 1 ? payees.getFirst() : member;
+}
+return keyed instanceof Payment payment ? payment.transfer().payee().member() : member;
+}
 
   /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */
   public Optional<Bytes> readAttachment(Payment payment) {

@@ -30,7 +30,7 @@ public record Payment(
   public static final int MAX_KEY_LENGTH = 128;
 
   /** Leaves room in an instruction for the transfer's header and the gateway's envelope. */
-  static final int MAX_ATTACHMENT_BYTES = 1_000_000;
+  public static final int MAX_ATTACHMENT_BYTES = 1_000_000;
 
   public static final int DIGEST_BYTES = 16;
 

@@ -86,6 +86,7 @@ public final class PaymentWriter {
   private final KeyTable table;
   private final KeyLookUps lookUps;
   private final UnknownIndexes unknownIndexes;
+  private final MessageCipher cipher;
   private final CutoffPolicy cutoffs;
   private final Executor executor;
   private final WriterGeneration generation;
@@ -112,6 +113,7 @@ public final class PaymentWriter {
       StreamSet streams,
       WriterGeneration generation,
       KeyTable table,
+      MessageCipher cipher,
       CutoffPolicy cutoffs,
       Executor executor) {
     this.log = log;
@@ -119,6 +121,7 @@ public final class PaymentWriter {
     this.table = table;
     this.lookUps = new KeyLookUps(table);
     this.unknownIndexes = new UnknownIndexes(log, System::nanoTime);
+    this.cipher = cipher;
     this.cutoffs = cutoffs;
     this.executor = executor;
     this.generation = generation;
@@ -201,13 +204,21 @@ public final class PaymentWriter {
     return termination;
   }
 
-  /** Does the part of {@link #trySubmit} that any thread may do, in parallel. */
-  public PreparedPayments preparePayments(List<? extends KeyedRecord> payments) {
+  /**
+   * Does the part of {@link #trySubmit} that any thread may do, in parallel.
+   *
+   * @param caller the name that the records store, or null
+   */
+  public PreparedPayments preparePayments(
+      List<? extends KeyedRecord> payments, @Nullable String caller) {
     long timestampMs = log.estimateTimeMs();
-    List<EncodedPayment> encoded =
-        payments.stream().map(payment -> EncodedPayment.encode(payment, timestampMs)).toList();
+    List<EncodedPayment> encoded = new ArrayList<>(payments.size());
     List<String> keys = new ArrayList<>();
-    for (EncodedPayment payment : encoded) {
+    for (KeyedRecord keyed : payments) {
+      EncodedPayment payment = EncodedPayment.encode(keyed, timestampMs);
+      encoded.add(
+          payment.withInstruction(
+              cipher.encryptRecord(keyed, payment.instruction(), streams.member(), caller)));
       keys.addAll(KeySpellings.listSpellings(payment.key()));
       if (payment.rejectionKey() != null) {
         keys.add(payment.rejectionKey());

@@ -20,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyIndex;
@@ -86,11 +87,11 @@ final class LocalWriter implements PaymentStore {
 
   @Override
   public CompletableFuture<List<SubmitResult>> submitPayments(
-      List<? extends KeyedRecord> payments) {
+      List<? extends KeyedRecord> payments, @Nullable String caller) {
     return startCall(
         call ->
             CompletableFuture.completedFuture(payments)
-                .thenApplyAsync(writer::preparePayments, lookUpThreads)
+                .thenApplyAsync(_ -> writer.preparePayments(payments, caller), lookUpThreads)
                 .thenComposeAsync(
                     prepared -> {
                       Checks.checkState(!call.isDone(), "the call was cancelled");

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.gateway.writer;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
@@ -10,8 +11,12 @@ import org.zinnia.tierlog.gateway.payment.SubmitResult;
 public interface PaymentStore {
   int MAX_PAYMENTS_PER_CALL = 1000;
 
-  /** Fails with {@link WriterOverloadedException}, and submits nothing, if too many are pending. */
-  CompletableFuture<List<SubmitResult>> submitPayments(List<? extends KeyedRecord> payments);
+  /**
+   * Fails with {@link WriterOverloadedException}, and submits nothing, if too many are pending. The
+   * records name {@code caller}.
+   */
+  CompletableFuture<List<SubmitResult>> submitPayments(
+      List<? extends KeyedRecord> payments, @Nullable String caller);
 
   /** Returns the payments of those {@code keys} that the writer knows, once they are saved. */
   CompletableFuture<FoundPayments> findPayments(List<String> keys);

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.writer;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.protobuf.BytesValue;
 import io.grpc.Context;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
+import org.zinnia.tierlog.gateway.peer.v1.Submission;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 
@@ -56,8 +58,9 @@ final class PeerService extends WriterGrpc.WriterImplBase {
   }
 
   @Override
-  public void submitPayments(BytesValue request, StreamObserver<BytesValue> responses) {
-    List<KeyedRecord> payments = decodeList(request, PeerMessages::decodePayment);
+  public void submitPayments(Submission request, StreamObserver<BytesValue> responses) {
+    List<KeyedRecord> payments =
+        decodeList(BytesValue.of(request.getPayments()), PeerMessages::decodePayment);
     // No rejection record could forbid such a message.
     if (payments.stream()
         .anyMatch(
@@ -73,7 +76,8 @@ final class PeerService extends WriterGrpc.WriterImplBase {
     }
     sendResponse(
         responses,
-        callWriter(store -> store.submitPayments(payments))
+        callWriter(
+                store -> store.submitPayments(payments, Strings.emptyToNull(request.getCaller())))
             .thenApply(results -> encodeList(results, PeerMessages::encodeResult)));
   }
 

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.gateway.writer;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.decodeList;
 import static org.zinnia.tierlog.gateway.writer.PeerMessages.encodeList;
 
+import com.google.common.base.Strings;
 import com.google.common.util.concurrent.FutureCallback;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.ListenableFuture;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.gateway.payment.CheckpointSource;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyedRecord;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
+import org.zinnia.tierlog.gateway.peer.v1.Submission;
 import org.zinnia.tierlog.gateway.peer.v1.WriterGrpc;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -76,9 +78,13 @@ final class RemoteWriter implements PaymentStore, CheckpointSource, AutoCloseabl
 
   @Override
   public CompletableFuture<List<SubmitResult>> submitPayments(
-      List<? extends KeyedRecord> payments) {
+      List<? extends KeyedRecord> payments, @Nullable String caller) {
     return adaptFuture(
-        stub.submitPayments(encodeList(payments, PeerMessages::encodePayment)),
+        stub.submitPayments(
+            Submission.newBuilder()
+                .setPayments(encodeList(payments, PeerMessages::encodePayment).getValue())
+                .setCaller(Strings.nullToEmpty(caller))
+                .build()),
         response -> decodeList(response, PeerMessages::decodeResult));
   }
 

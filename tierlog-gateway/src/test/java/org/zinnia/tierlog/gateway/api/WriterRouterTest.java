@@ -93,7 +93,8 @@ class WriterRouterTest {
 
   private SubmitResult submitPayment() {
     return router
-        .submitPayments(List.of(PAYMENT), System.nanoTime() + Duration.ofMinutes(1).toNanos())
+        .submitPayments(
+            List.of(PAYMENT), "UID:0", System.nanoTime() + Duration.ofMinutes(1).toNanos())
         .getFirst();
   }
 
@@ -129,7 +130,7 @@ class WriterRouterTest {
 
     @Override
     public CompletableFuture<List<SubmitResult>> submitPayments(
-        List<? extends KeyedRecord> payments) {
+        List<? extends KeyedRecord> payments, String caller) {
       return answers.remove();
     }
 

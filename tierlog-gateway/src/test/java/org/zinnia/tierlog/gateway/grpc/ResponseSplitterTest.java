@@ -84,7 +84,9 @@ class ResponseSplitterTest {
                 index - number);
         lines.add(
             new LogFeeds.FeedLine(
-                line, null, leg == 0 ? new FeedCursor(index, 3, number, 7) : null));
+                line,
+                new LogFeeds.Origin(null, null, null),
+                leg == 0 ? new FeedCursor(index, 3, number, 7) : null));
       }
     }
 

@@ -120,6 +120,6 @@ final class AnswerChecker {
   private static Payment parsePayment(LogEntry entry) {
     return entry.id().stream() == StreamSet.GENERATION_STREAM
         ? null
-        : GatewayRecord.parse(entry.instruction()).orElseThrow().payment();
+        : Payments.readRecord(entry).orElseThrow().payment();
   }
 }

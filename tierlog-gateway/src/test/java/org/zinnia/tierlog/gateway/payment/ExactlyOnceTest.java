@@ -172,7 +172,7 @@ class ExactlyOnceTest {
 
     /** Results arrive between the request thread's look-up and the writer's turn. */
     private void submitPayments(ModelProcess process, List<Payment> payments) {
-      PaymentWriter.PreparedPayments prepared = process.writer.preparePayments(payments);
+      PaymentWriter.PreparedPayments prepared = process.writer.preparePayments(payments, null);
       process.deliverResults(0.3);
       try {
         var results = process.writer.trySubmit(prepared).orElseThrow();
@@ -194,7 +194,7 @@ class ExactlyOnceTest {
         return;
       }
       LogEntry entry = log.entries.get((int) result.index());
-      Payment logged = GatewayRecord.parse(entry.instruction()).orElseThrow().payment();
+      Payment logged = Payments.readRecord(entry).orElseThrow().payment();
       assertThat(entry.id()).isEqualTo(result.id());
       assertThat(entry.id().member()).isEqualTo(ModelLog.MEMBER);
       assertThat(logged).as("payment at the reported index").isNotNull();

@@ -283,7 +283,7 @@ class FinalAnswersTest {
         startRequest(
             attempts,
             deadlineNs -> {
-              List<SubmitResult> results = router.submitPayments(payments, deadlineNs);
+              List<SubmitResult> results = router.submitPayments(payments, "UID:0", deadlineNs);
               for (int i = 0; i < payments.size(); i++) {
                 checker.checkResult(attempts.get(i), results.get(i));
                 answerCounts.add(results.get(i).status().name());
@@ -395,11 +395,11 @@ class FinalAnswersTest {
 
       @Override
       public CompletableFuture<List<SubmitResult>> submitPayments(
-          List<? extends KeyedRecord> payments) {
+          List<? extends KeyedRecord> payments, String caller) {
         if (hasFaults && random.nextInt(8) == 0) {
           return CompletableFuture.failedFuture(new WriterOverloadedException());
         }
-        PaymentWriter.PreparedPayments prepared = writer.preparePayments(payments);
+        PaymentWriter.PreparedPayments prepared = writer.preparePayments(payments, null);
         return callWriter(() -> collectResults(writer.trySubmit(prepared).orElseThrow()));
       }
 

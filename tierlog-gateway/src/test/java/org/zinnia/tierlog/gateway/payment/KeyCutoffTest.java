@@ -111,7 +111,7 @@ class KeyCutoffTest {
 
   @Test
   void refusesAKeyThatWasPaidAndForgottenAfterItsLookUp() {
-    var retry = process.writer.preparePayments(List.of(createPayment(datedKey, 1)));
+    var retry = process.writer.preparePayments(List.of(createPayment(datedKey, 1)), null);
     submitKey(process, datedKey);
     advanceTime(process, 48 * HOUR_MS);
     for (int i = 0; i < KeyLookUps.MAX_RECENT_WRITES; i++) {
@@ -252,7 +252,7 @@ class KeyCutoffTest {
   }
 
   private static Status submitRecord(ModelProcess gateway, KeyedRecord keyed) {
-    var results = gateway.writer.trySubmit(gateway.writer.preparePayments(List.of(keyed)));
+    var results = gateway.writer.trySubmit(gateway.writer.preparePayments(List.of(keyed), null));
     gateway.drainSubmissions();
     return results.orElseThrow().getFirst().resultNow().status();
   }

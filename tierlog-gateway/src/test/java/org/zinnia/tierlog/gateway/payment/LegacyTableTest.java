@@ -67,7 +67,13 @@ class LegacyTableTest {
     }
     try (RocksKeyTable table = RocksKeyTable.open(directory, Hash.ZERO, ModelLog.MEMBER)) {
       new KeyRecovery(
-              createProcess(), STREAMS, table, Payments.CIPHER, Map.of(firstReadStream, 2L), 0)
+              createProcess(),
+              STREAMS,
+              table,
+              Payments.CIPHER,
+              new UnreadableRecords(createProcess(), table),
+              Map.of(firstReadStream, 2L),
+              0)
           .recoverKeys();
     }
 
@@ -176,7 +182,7 @@ class LegacyTableTest {
           database.createColumnFamily(new ColumnFamilyDescriptor(encodeText("" + log.timeMs)));
       long rowCount = 0;
       for (LogEntry entry : log.entries) {
-        GatewayRecord parsed = GatewayRecord.parse(entry.instruction()).orElse(null);
+        GatewayRecord parsed = Payments.readRecord(entry).orElse(null);
         if (parsed != null && parsed.payment() != null && parsed.timestampMs() >= cutoffMs) {
           var saved = new SavedPayment(entry.id(), entry.index(), parsed.payment().computeDigest());
           database.put(

@@ -134,8 +134,7 @@ final class ModelLog {
   List<String> listPaidKeys() {
     return entries.stream()
         .filter(entry -> entry.id().member() == MEMBER)
-        .flatMap(
-            entry -> GatewayRecord.parse(entry.instruction()).map(GatewayRecord::payment).stream())
+        .flatMap(entry -> Payments.readRecord(entry).map(GatewayRecord::payment).stream())
         .map(Payment::idempotencyKey)
         .toList();
   }

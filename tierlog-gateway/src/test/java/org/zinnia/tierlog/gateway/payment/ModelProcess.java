@@ -79,7 +79,7 @@ class ModelProcess implements LogAccess {
   }
 
   Optional<List<CompletableFuture<SubmitResult>>> trySubmit(List<Payment> payments) {
-    return writer.trySubmit(writer.preparePayments(payments));
+    return writer.trySubmit(writer.preparePayments(payments, null));
   }
 
   /** Delivers each decided bundle's result with the given probability, so in any order. */

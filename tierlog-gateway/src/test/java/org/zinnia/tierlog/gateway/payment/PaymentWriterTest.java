@@ -95,7 +95,7 @@ class PaymentWriterTest {
   @ValueSource(ints = {0, KeyLookUps.MAX_RECENT_WRITES - 1, KeyLookUps.MAX_RECENT_WRITES})
   void findsAKeyThatWasSavedAfterItsLookUp(int laterWriteCount) {
     List<Payment> payment = List.of(createPayment("a", 1));
-    PaymentWriter.PreparedPayments retry = first.writer.preparePayments(payment);
+    PaymentWriter.PreparedPayments retry = first.writer.preparePayments(payment, null);
     savePayments(first, payment);
     for (int i = 0; i < laterWriteCount; i++) {
       savePayments(first, List.of(createPayment("k" + i, 1)));

@@ -1,19 +1,22 @@
 package org.zinnia.tierlog.gateway.payment;
 
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import org.zinnia.tierlog.client.FakeCluster;
+import org.zinnia.tierlog.client.LogEntry;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 public final class Payments {
-  /** Has no keys, so it can neither encrypt nor decrypt. */
+  static final Configuration CONFIGURATION = createConfiguration();
+
   static final MessageCipher CIPHER =
-      new MessageCipher(
-          List.of(),
-          () -> {
-            throw new UnsupportedOperationException();
-          });
+      new MessageCipher(List.of(FakeCluster.getClientSecret(ModelLog.MEMBER)), () -> CONFIGURATION);
 
   private Payments() {}
 
@@ -34,5 +37,18 @@ public final class Payments {
   static Payment createPayment(String key, long amount, Bytes attachment) {
     return new Payment(
         key, new Transfer(new AccountId(0, 0), new AccountId(1, 0), amount, attachment));
+  }
+
+  /** Returns what member 0's client key decrypts of {@code entry}. */
+  public static Optional<GatewayRecord> readRecord(LogEntry entry) {
+    return CIPHER.readRecord(entry.instruction()).content();
+  }
+
+  private static Configuration createConfiguration() {
+    try (FakeCluster cluster = new FakeCluster()) {
+      return Configuration.createFirst(cluster.getGenesis());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -110,6 +110,11 @@ final class PrunedModelProcess extends ModelProcess
   }
 
   @Override
+  public int getProtocolVersion() {
+    return ProtocolVersion.LATEST;
+  }
+
+  @Override
   public int getFirstProtocolVersion() {
     return firstProtocolVersion;
   }

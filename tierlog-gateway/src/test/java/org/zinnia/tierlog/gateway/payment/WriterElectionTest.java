@@ -202,7 +202,7 @@ class WriterElectionTest {
     ModelGateway first = new ModelGateway();
     PaymentStore store = first.election.getWriter().get().store();
     isLogStalled = true;
-    CompletableFuture<?> call = store.submitPayments(List.of(Payments.createPayment("a", 1)));
+    CompletableFuture<?> call = store.submitPayments(List.of(Payments.createPayment("a", 1)), null);
 
     synchronized (log) {
       new ModelProcess(log, new MemoryKeyTable(), new Random(1))
@@ -267,7 +267,7 @@ class WriterElectionTest {
 
     PaymentStore store = longer.election.getWriter().get().store();
     assertThat(longer.election.isWriter()).isFalse();
-    assertThat(store.submitPayments(payments).get())
+    assertThat(store.submitPayments(payments, null).get())
         .extracting(SubmitResult::status)
         .containsExactly(SubmitResult.Status.REPLAYED, SubmitResult.Status.OUTCOME_UNKNOWN);
     assertThat(store.findPayments(List.of(datedKey)).get().isOutcomeUnknown(datedKey)).isTrue();

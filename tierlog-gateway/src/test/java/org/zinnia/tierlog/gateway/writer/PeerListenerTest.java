@@ -112,7 +112,7 @@ class PeerListenerTest {
         PeerListener listener = new PeerListener(address, createIdentity(context, 0), service);
         RemoteWriter standby =
             new RemoteWriter(listener.createAnnouncement(0), createIdentity(context, 0))) {
-      assertThatThrownBy(standby.submitPayments(List.of(message))::join)
+      assertThatThrownBy(standby.submitPayments(List.of(message), null)::join)
           .hasMessageContaining("no rejection id");
     }
   }

@@ -211,9 +211,17 @@ public final class Epoch {
    * Returns what a vote signs in place of the cluster id. A recovery plan of release 0.2.0 started
    * no term, so nothing else tells a record that it has discarded from the one with the same number
    * in the resumed log.
+   *
+   * <p>An upgrade to {@link ProtocolVersion#ENCRYPTED_RECORDS} changes it, which stops the clients
+   * of earlier releases. They refuse only the genesis of a later version, and a gateway that
+   * skipped an encrypted record would pay its key again.
    */
   public Hash getVoteContext() {
-    return bindsRecords() ? recordChainDigest : clusterId;
+    Hash context = bindsRecords() ? recordChainDigest : clusterId;
+    return genesis.protocolVersion() < ProtocolVersion.ENCRYPTED_RECORDS
+            && configuration.version() >= ProtocolVersion.ENCRYPTED_RECORDS
+        ? Domain.UPGRADED_CLUSTER.computeHash(context)
+        : context;
   }
 
   /** Returns whether this is the first epoch whose votes sign the earlier governance records. */

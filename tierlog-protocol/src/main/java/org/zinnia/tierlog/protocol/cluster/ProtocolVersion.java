@@ -99,6 +99,12 @@ public final class ProtocolVersion {
   /** From this version on, blocks also end the interval between two {@link MemberRecordBatch}es. */
   public static final int RECORD_INTERVAL_BLOCKS = 5;
 
+  /**
+   * From this version on, gateways encrypt idempotency keys and attachments. A client of an earlier
+   * release verifies none of its certificates; see {@link Epoch#getVoteContext}.
+   */
+  public static final int ENCRYPTED_RECORDS = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 

@@ -41,7 +41,8 @@ public enum Domain {
   GROUP_BROADCAST,
   MEMBER_RECORD,
   PROMOTION,
-  RECORD_CHAIN;
+  RECORD_CHAIN,
+  UPGRADED_CLUSTER;
 
   private final String tag = "tierlog/1/" + name().toLowerCase(Locale.ROOT);
 

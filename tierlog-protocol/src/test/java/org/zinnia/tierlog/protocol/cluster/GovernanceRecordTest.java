@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 
@@ -279,6 +280,36 @@ class GovernanceRecordTest {
     assertThat(List.of(epoch, carried, later))
         .extracting(Epoch::startsBindingRecords)
         .containsExactly(isBound, isBound, false);
+  }
+
+  /** Bug 1501: a client of an earlier release must not follow a log with encrypted records. */
+  @Test
+  void anUpgradeToVersion6ChangesWhatVotesSign() {
+    Epoch first =
+        Epoch.createFirst(
+            new Genesis(
+                "test",
+                Hash.ZERO,
+                1,
+                FIRST.getParameters(),
+                FIRST.getMembers(),
+                ProtocolVersion.ENCRYPTED_RECORDS - 1),
+            CRYPTO);
+    GovernanceProposal proposal =
+        new GovernanceProposal(
+            1,
+            EXPIRY_MS,
+            List.of(),
+            List.of(),
+            1,
+            first.getParameters(),
+            ProtocolVersion.ENCRYPTED_RECORDS);
+
+    Epoch upgraded = startNext(first, sign(first, proposal, QUORUM), List.of());
+
+    assertThat(first.getVoteContext()).isEqualTo(first.getClusterId());
+    assertThat(upgraded.getVoteContext())
+        .isEqualTo(Domain.UPGRADED_CLUSTER.computeHash(first.getClusterId()));
   }
 
   /** Bug 1185. Each bit of a mask selects one of the voters 4 to 6 or the learners 7 to 9. */
