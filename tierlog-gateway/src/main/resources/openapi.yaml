@@ -261,6 +261,7 @@ paths:
           in: query
           description: Waits for the outcome, and adds its proof and the payment's time.
           schema: { type: string, enum: [outcome] }
+        - $ref: "#/components/parameters/OmitChain"
       responses:
         "200":
           description: The receipt file of docs/reference/formats.md, which `tierlog verify` checks offline.
@@ -296,6 +297,7 @@ paths:
           in: query
           description: Waits for the outcome, and adds its proof and the instruction's time.
           schema: { type: string, enum: [outcome] }
+        - $ref: "#/components/parameters/OmitChain"
       responses:
         "200":
           description: The receipt file of docs/reference/formats.md, which `tierlog verify` checks offline.
@@ -304,6 +306,22 @@ paths:
               schema: { $ref: "#/components/schemas/Receipt" }
         "404": { $ref: "#/components/responses/UnknownKey" }
         "410": { $ref: "#/components/responses/OutcomeUnknown" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/epoch-chain:
+    get:
+      operationId: getEpochChain
+      summary: Get the epoch chain file, which covers every earlier receipt
+      parameters:
+        - name: first_epoch
+          in: query
+          description: How many lines the caller has. The response omits them.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: One line for each ended epoch; see docs/reference/receipts.md.
+          content:
+            text/plain:
+              schema: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/reservations/{id}:
     get:
@@ -664,6 +682,11 @@ components:
       description: |
         Unless true, the feed gets 410 at a record of this gateway's member that no key decrypts. If true,
         such a record has `key_unreadable`.
+      schema: { type: boolean, default: false }
+    OmitChain:
+      name: omit_chain
+      in: query
+      description: Gives a receipt of constant size, which verifies only with the file of `/v1/epoch-chain`.
       schema: { type: boolean, default: false }
     Wait:
       name: wait

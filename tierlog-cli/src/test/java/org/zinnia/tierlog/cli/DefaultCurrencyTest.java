@@ -146,7 +146,9 @@ class DefaultCurrencyTest {
       Participants.FORMAT.write(participants, TestGateway.PARTICIPANTS);
       CommandResult result =
           CommandResult.runCommand(
-              "verify --genesis %s --key %s/client.key --participants %s --message %s %s", cluster.getGenesisFile(), cluster.getKeyDirectory(1),
+              "verify --genesis %s --key %s/client.key --participants %s --message %s %s",
+              cluster.getGenesisFile(),
+              cluster.getKeyDirectory(1),
               participants,
               Files.write(directory.resolve("message.xml"), Base64.getDecoder().decode(attachment)),
               Files.writeString(

@@ -109,9 +109,14 @@ public final class EpochChainFile {
     SmallFiles.replaceFile(path, formatLines(boundaries.stream()));
   }
 
+  /** Returns the line of one boundary, with its line feed. */
+  public static String formatLine(OrderCertificate boundary) {
+    return boundary.toBytes().toHex() + "\n";
+  }
+
   private static byte[] formatLines(Stream<OrderCertificate> boundaries) {
     return boundaries
-        .map(boundary -> boundary.toBytes().toHex() + "\n")
+        .map(EpochChainFile::formatLine)
         .collect(Collectors.joining())
         .getBytes(StandardCharsets.US_ASCII);
   }

@@ -102,6 +102,7 @@ class AccessTest {
             "members/x/events",
             "accounts/0:0/balance",
             "log?end_index=0",
+            "epoch-chain",
             "members/0/payments?end_index=0",
             "members/0/incoming-payments?end_index=0",
             "members/0/statement")

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -13,11 +15,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetReceiptRequest;
+import org.zinnia.tierlog.gateway.v1.StreamEpochChainRequest;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 
 /** Bug 1263: a proof file has every epoch boundary, so it outgrows a gRPC client's limit. */
 @Timeout(120)
@@ -47,6 +52,7 @@ class LongEpochChainTest {
         assertThatThrownBy(() -> stub.getReceipt(request))
             .hasMessageContainingAll("INVALID_ARGUMENT", "StreamReceipt");
         stub.streamReceipt(request).forEachRemaining(part -> json.append(part.getReceiptJson()));
+        checkReceiptWithoutChain(fixture, stub, directory.resolve("epochs.chain"));
       } finally {
         channel.shutdownNow();
       }
@@ -55,5 +61,37 @@ class LongEpochChainTest {
       assertThat(fixture.context.getVerifier().verifyReceipt(file).getCheckpoint().epoch())
           .isEqualTo(80);
     }
+  }
+
+  /** Bug 1523. */
+  private static void checkReceiptWithoutChain(
+      GatewayFixture fixture, GatewayGrpc.GatewayBlockingStub stub, Path chainPath)
+      throws IOException {
+    HttpCaller caller = new HttpCaller(fixture.gateway);
+    String json = caller.sendGet("/v1/payments/key/receipt?prove=outcome&omit_chain=true").body();
+    String chain = caller.sendGet("/v1/epoch-chain").body();
+    StringBuilder streamed = new StringBuilder();
+    stub.streamEpochChain(StreamEpochChainRequest.getDefaultInstance())
+        .forEachRemaining(part -> streamed.append(part.getText()));
+
+    assertThat(json).hasSizeLessThan(8 << 10);
+    assertThat(
+            stub.getReceipt(
+                    GetReceiptRequest.newBuilder()
+                        .setIdempotencyKey("key")
+                        .setOmitChain(true)
+                        .build())
+                .getReceiptJson())
+        .hasSizeLessThan(8 << 10);
+    assertThat(streamed.toString().equals(chain)).isTrue();
+    assertThat(caller.sendGet("/v1/epoch-chain?first_epoch=79").body())
+        .isEqualTo(chain.lines().toList().getLast() + "\n");
+    assertThat(caller.sendGet("/v1/epoch-chain?first_epoch=80").body()).isEmpty();
+    assertThat(caller.sendGet("/v1/epoch-chain?first_epoch=81").statusCode()).isEqualTo(400);
+    ReceiptFile file =
+        new EpochChainFile(Files.writeString(chainPath, chain))
+            .expandReceipt(ReceiptFile.parseJson(json.getBytes(UTF_8)));
+    assertThat(fixture.context.getVerifier().verifyReceipt(file).getOutcome())
+        .hasValue(Outcome.SETTLED);
   }
 }

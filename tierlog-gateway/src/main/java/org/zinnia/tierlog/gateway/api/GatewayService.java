@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.OutcomeCode;
+import org.zinnia.tierlog.client.EpochChainFile;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.client.ReceiptFile;
 import org.zinnia.tierlog.client.StatementReader;
@@ -40,6 +41,8 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
  * The operations of a gateway that has recovered its keys. A large answer goes to a sink, and
@@ -67,6 +70,9 @@ public final class GatewayService {
    * and sent.
    */
   private static final int MAX_RECEIPT_INSTRUCTION_BYTES = 32 << 20;
+
+  /** Small, since a slow caller holds one part, and no quota counts it. */
+  private static final int EPOCH_CHAIN_PART_CHARS = 4 << 10;
 
   private final Quota receiptBytes =
       new Quota(
@@ -213,7 +219,12 @@ public final class GatewayService {
         List<Long> indexes =
             results.stream().filter(SubmitResult::isInLog).map(SubmitResult::index).toList();
         ApiException.runAfterSubmission(
-            () -> outcomes.putAll(readRetainedOutcomes(indexes, deadlineNs)));
+            () ->
+                outcomes.putAll(
+                    reads.runOutcomeRead(
+                        indexes.size(),
+                        () -> RetainedOutcomes.fetchOutcomes(client, indexes),
+                        deadlineNs)));
       }
       List<SubmitAnswer> answers = new ArrayList<>(results.size());
       for (SubmitResult result : results) {
@@ -355,13 +366,38 @@ public final class GatewayService {
     }
   }
 
-  public void getReceipt(String key, boolean provesOutcome, Consumer<ReceiptFile> sink) {
+  /**
+   * With {@code omitsChain}, the receipt verifies only with the result of {@link #getEpochChain}.
+   */
+  public void getReceipt(
+      String key, boolean provesOutcome, boolean omitsChain, Consumer<ReceiptFile> sink) {
     try (Quota.Lease lease = receiptBytes.acquireLease(0)) {
-      sink.accept(termGuard.runInOneTerm(() -> readReceipt(key, provesOutcome, lease)));
+      sink.accept(termGuard.runInOneTerm(() -> readReceipt(key, provesOutcome, omitsChain, lease)));
     }
   }
 
-  private ReceiptFile readReceipt(String key, boolean provesOutcome, Quota.Lease lease) {
+  /**
+   * Passes the epoch chain file from {@code firstEpoch} on to {@code sink}, in parts of whole
+   * lines. It covers every receipt that any gateway has returned before this call.
+   */
+  public void getEpochChain(long firstEpoch, Consumer<String> sink) {
+    awaitResult(floorRefreshes.requestRead(), createDeadlineNs());
+    EpochChain epochs = identity.epochs().copy();
+    List<OrderCertificate> boundaries = epochs.getBoundaries(epochs.getLatestEpoch().getNumber());
+    Checks.checkRange("first_epoch", firstEpoch, 0, boundaries.size());
+    StringBuilder part = new StringBuilder();
+    for (OrderCertificate boundary : boundaries.subList((int) firstEpoch, boundaries.size())) {
+      if (part.length() >= EPOCH_CHAIN_PART_CHARS) {
+        sink.accept(part.toString());
+        part.setLength(0);
+      }
+      part.append(EpochChainFile.formatLine(boundary));
+    }
+    sink.accept(part.toString());
+  }
+
+  private ReceiptFile readReceipt(
+      String key, boolean provesOutcome, boolean omitsChain, Quota.Lease lease) {
     long deadlineNs = createDeadlineNs();
     SavedPayment saved = findPayment(key, deadlineNs);
     if (saved.index() >= client.getFloor()) {
@@ -374,11 +410,13 @@ public final class GatewayService {
                 () -> new ApiException(Kind.UNAVAILABLE, "no replica has returned " + saved.id()));
     lease.acquireMore(
         receipt.getInstruction().getLength()
-            + ApplicationReads.countBoundaryBytes(receipt.toFile().epochBoundaries()));
-    return (provesOutcome
-            ? reads.runRead(2, () -> client.proveOutcome(receipt), deadlineNs)
-            : receipt)
-        .toFile();
+            + (omitsChain
+                ? 0
+                : ApplicationReads.countBoundaryBytes(receipt.toFile().epochBoundaries())));
+    ReceiptFile file =
+        (provesOutcome ? reads.runRead(2, () -> client.proveOutcome(receipt), deadlineNs) : receipt)
+            .toFile();
+    return omitsChain ? file.withBoundaries(List.of()) : file;
   }
 
   /** Refreshes the floor first, because another gateway may have saved a payment. */

@@ -44,6 +44,8 @@ import org.zinnia.tierlog.gateway.v1.QueryRowsRequest;
 import org.zinnia.tierlog.gateway.v1.QueryRowsResponse;
 import org.zinnia.tierlog.gateway.v1.ReadEventsRequest;
 import org.zinnia.tierlog.gateway.v1.ReadEventsResponse;
+import org.zinnia.tierlog.gateway.v1.StreamEpochChainRequest;
+import org.zinnia.tierlog.gateway.v1.StreamEpochChainResponse;
 import org.zinnia.tierlog.gateway.v1.SubmitInstructionsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsRequest;
 import org.zinnia.tierlog.gateway.v1.SubmitPaymentsResponse;
@@ -218,6 +220,7 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
             service.getReceipt(
                 request.getIdempotencyKey(),
                 request.getProveOutcome(),
+                request.getOmitChain(),
                 receipt ->
                     sink.accept(
                         ResponseSplitter.checkUnarySize(
@@ -235,9 +238,28 @@ final class GrpcApi extends GatewayGrpc.GatewayImplBase {
             service.getReceipt(
                 request.getIdempotencyKey(),
                 request.getProveOutcome(),
+                request.getOmitChain(),
                 receipt ->
                     ResponseSplitter.splitText(receipt.formatJson())
                         .forEach(part -> sink.accept(encodeReceipt(part)))));
+  }
+
+  @Override
+  public void streamEpochChain(
+      StreamEpochChainRequest request, StreamObserver<StreamEpochChainResponse> responses) {
+    answerStreaming(
+        GatewayGrpc.getStreamEpochChainMethod(),
+        request,
+        responses,
+        (service, sink) ->
+            service.getEpochChain(
+                request.getFirstEpoch(),
+                lines ->
+                    ResponseSplitter.splitText(lines)
+                        .forEach(
+                            part ->
+                                sink.accept(
+                                    StreamEpochChainResponse.newBuilder().setText(part).build()))));
   }
 
   private static GetReceiptResponse encodeReceipt(String json) {

@@ -65,6 +65,7 @@ record HttpApi(
   private static final String END_INDEX = "end_index";
   private static final String EXPIRES_AT = "expires_at";
   private static final String ALLOW_UNREADABLE_KEYS = "allow_unreadable_keys";
+  private static final String OMIT_CHAIN = "omit_chain";
   private static final String PROVE = "prove";
   private static final String CURSOR = "cursor";
   private static final String FIRST_EPOCH = "first_epoch";
@@ -93,12 +94,14 @@ record HttpApi(
               SubmitApi.WAIT),
           new Route("POST", "/v1/iso20022", HttpApi::settleFile, EXPIRES_AT),
           new Route("POST", "/v1/payment-states", HttpApi::getPayments),
-          new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt, PROVE),
+          new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt, PROVE, OMIT_CHAIN),
           new Route("GET", "/v1/payments/{key}", HttpApi::getPayment),
-          new Route("GET", "/v1/instructions/{key}/receipt", HttpApi::getReceipt, PROVE),
+          new Route(
+              "GET", "/v1/instructions/{key}/receipt", HttpApi::getReceipt, PROVE, OMIT_CHAIN),
           new Route("GET", "/v1/instructions/{key}", HttpApi::getPayment),
           new Route(
               "GET", "/v1/reservations/{id}", api -> new ApplicationApi(api).getReservation()),
+          new Route("GET", "/v1/epoch-chain", HttpApi::getEpochChain, FIRST_EPOCH),
           new Route("GET", "/v1/application", api -> new ApplicationApi(api).describeApplication()),
           new Route(
               "GET",
@@ -198,7 +201,18 @@ record HttpApi(
         prove == null || prove.equals("outcome"),
         "prove is \"%s\", expected outcome",
         String.valueOf(prove));
-    service.getReceipt(pathValue, prove != null, receipt -> sendJsonText(receipt.formatJson()));
+    service.getReceipt(
+        pathValue,
+        prove != null,
+        parseFlag(OMIT_CHAIN),
+        receipt -> sendJsonText(receipt.formatJson()));
+  }
+
+  private void getEpochChain() {
+    service.getEpochChain(
+        exchange.getQueryNumber(FIRST_EPOCH, 0),
+        lines -> exchange.writeContent("text/plain", lines.getBytes(UTF_8), false));
+    exchange.writeContent("text/plain", new byte[0], true);
   }
 
   private void getBalance() {
@@ -208,7 +222,7 @@ record HttpApi(
   private void followLog() {
     service
         .getFeeds()
-        .followLog(parseStart(), getEndIndex(), allowsUnreadableKeys(), this::sendPage);
+        .followLog(parseStart(), getEndIndex(), parseFlag(ALLOW_UNREADABLE_KEYS), this::sendPage);
   }
 
   private void followPayments(PaymentFilter filter) {
@@ -221,7 +235,11 @@ record HttpApi(
     service
         .getFeeds()
         .followStatementLines(
-            parseMember(), parseStart(), getEndIndex(), allowsUnreadableKeys(), this::sendPage);
+            parseMember(),
+            parseStart(),
+            getEndIndex(),
+            parseFlag(ALLOW_UNREADABLE_KEYS),
+            this::sendPage);
   }
 
   private void getFeedPage() {
@@ -278,13 +296,10 @@ record HttpApi(
     return Integer.parseInt(pathValue);
   }
 
-  private boolean allowsUnreadableKeys() {
-    String text = Objects.requireNonNullElse(exchange.getQueryText(ALLOW_UNREADABLE_KEYS), "false");
+  private boolean parseFlag(String name) {
+    String text = Objects.requireNonNullElse(exchange.getQueryText(name), "false");
     Checks.checkArgument(
-        text.matches("true|false"),
-        "%s is \"%s\", expected true or false",
-        ALLOW_UNREADABLE_KEYS,
-        text);
+        text.matches("true|false"), "%s is \"%s\", expected true or false", name, text);
     return text.equals("true");
   }
 

@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.gateway.payment;
 
-import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Collections;
@@ -16,6 +15,7 @@ import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.NativeEd25519Scheme;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Encrypts and decrypts a member's records, and the pacs.008 messages in them. Thread-safe. */
@@ -104,20 +104,31 @@ public final class MessageCipher {
     if (current.version() < ProtocolVersion.ENCRYPTED_RECORDS) {
       return instruction;
     }
-    
-    return records.encryptRecord(
-        new RecordCipher.Plaintext(instruction, caller), member, selectPayee(keyed, member), current);
-}
 
-/** Returns the one other member that {@code keyed} pays, or else {@code member}. Each new set of several payees would cost a public-key operation for each of them. */
-private static int selectPayee(KeyedRecord keyed, int member) {
-if (keyed instanceof KeyedInstruction(_, LedgerInstruction instruction)) {
-List<Integer> payees = instruction.listSettledLegs(member).stream().filter(leg -> leg.payer().member() == member)
-.map(leg -> leg.payee().member()).filter(payee -> payee != member).distinct().toList();
-return payees.size() == 1 ? payees.getFirst() : member;
-}
-return keyed instanceof Payment payment ? payment.transfer().payee().member() : member;
-}
+    return records.encryptRecord(
+        new RecordCipher.Plaintext(instruction, caller),
+        member,
+        selectPayee(keyed, member),
+        current);
+  }
+
+  /**
+   * Returns the one other member that {@code keyed} pays, or else {@code member}. Each new set of
+   * several payees would cost a public-key operation for each of them.
+   */
+  private static int selectPayee(KeyedRecord keyed, int member) {
+    if (keyed instanceof KeyedInstruction(_, LedgerInstruction instruction)) {
+      List<Integer> payees =
+          instruction.listSettledLegs(member).stream()
+              .filter(leg -> leg.payer().member() == member)
+              .map(leg -> leg.payee().member())
+              .filter(payee -> payee != member)
+              .distinct()
+              .toList();
+      return payees.size() == 1 ? payees.getFirst() : member;
+    }
+    return keyed instanceof Payment payment ? payment.transfer().payee().member() : member;
+  }
 
   /** Returns the attachment as the payer's caller sent it, or empty if it cannot be decrypted. */
   public Optional<Bytes> readAttachment(Payment payment) {

@@ -32,4 +32,20 @@ class ReadLimiterTest {
     assertThat(limiter.runRead(1, () -> CompletableFuture.completedFuture(7), System.nanoTime()))
         .isEqualTo(7);
   }
+
+  /** Bug 1515. */
+  @Test
+  void readsTheOutcomesOfASubmissionWhileReadsAreAtTheirLimit() {
+    ReadLimiter limiter = new ReadLimiter();
+    for (int i = 0; i <= ReadLimiter.MAX_CALLS; i++) {
+      assertThatThrownBy(
+              () -> limiter.runRead(1, CompletableFuture<Integer>::new, System.nanoTime()))
+          .isInstanceOf(ApiException.class);
+    }
+
+    assertThat(
+            limiter.runOutcomeRead(
+                1000, () -> CompletableFuture.completedFuture(7), System.nanoTime()))
+        .isEqualTo(7);
+  }
 }
