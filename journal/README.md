@@ -83,6 +83,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Lying hubs of a lane](lying-hubs.md)
 - [Lying leaders](lying-leaders.md)
 - [A Merkle key-value state](merkle-state.md)
+- [How many messages a second one real machine can take](message-rate.md)
 - [Fuzzing running replicas](message-fuzzer.md)
 - [Model checking the engine](model.md)
 - [Founding, monitoring and packaging](operations.md)
