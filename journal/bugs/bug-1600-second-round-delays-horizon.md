@@ -12,3 +12,6 @@ pruned further, so the rounds were needed again.
 |---|---|
 | Two rounds | 6.2 to 15.2 s |
 | One round | 4.6 to 7.7 s |
+
+**A side effect.** In two cases of `DamagedSourceTest`, one of three voters then finished its backfill 30 s after the others, and so after their source had exited. It copied the rest from them, and nothing was lost.
+The test had required all three at the exit, although a source waits only for more than `f`. It now requires those at the exit, and all within 30 s without the source.

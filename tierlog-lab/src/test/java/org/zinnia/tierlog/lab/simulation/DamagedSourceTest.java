@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
@@ -194,15 +195,31 @@ class DamagedSourceTest {
         isSourceDemoted ? operators.carryChanges(plan.statement(), cluster.getEpochs()) : plan);
     afterSubmission.run();
 
-    for (CommittedBlock block : intact) {
-      assertThat(emptied)
+    // The source exits once more than f voters have its blocks. The last one needs only them.
+    assertThat(emptied.stream().filter(machine -> hasBlocks(machine, intact)))
+        .hasSizeGreaterThan(1);
+    survivor.killProcess();
+    assertThat(
+            cluster
+                .getScheduler()
+                .runUntil(
+                    () -> emptied.stream().allMatch(machine -> hasBlocks(machine, intact)), 30_000))
+        .as("every voter has the intact blocks")
+        .isTrue();
+  }
+
+  private static boolean hasBlocks(Machine machine, List<CommittedBlock> blocks) {
+    try {
+      return blocks.stream()
           .allMatch(
-              machine ->
+              block ->
                   machine
                       .getLog()
                       .readBlock(block.getHeight())
                       .proposal()
                       .equals(block.proposal()));
+    } catch (HistoryUnavailableException _) {
+      return false;
     }
   }
 
