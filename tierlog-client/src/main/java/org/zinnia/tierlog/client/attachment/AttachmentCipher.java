@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.DataFormatException;
-import javax.crypto.SecretKey;
-import javax.crypto.spec.SecretKeySpec;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -29,15 +27,15 @@ public final class AttachmentCipher {
   private static final int VERSION = MessageRecipients.ENCRYPTION_VERSION;
 
   /** {@code recipients} holds {@code key}, wrapped once for each of {@code recipientKeys}. */
-  private record ContentKey(SecretKey key, Bytes recipients, List<Bytes> recipientKeys) {}
+  private record ContentKey(AesGcmKey key, Bytes recipients, List<Bytes> recipientKeys) {}
 
   private final LoadingCache<List<Bytes>, ContentKey> contentKeysByRecipientKeys =
       KeyRing.createContentKeyCache(AttachmentCipher::createContentKey);
-  private final KeyRing<SecretKey> keyRing;
+  private final KeyRing<AesGcmKey> keyRing;
 
   /** {@code secrets}, current or retired, are needed only to decrypt. */
   public AttachmentCipher(List<Bytes> secrets) {
-    keyRing = new KeyRing<>(secrets, key -> new SecretKeySpec(key, "AES"));
+    keyRing = new KeyRing<>(secrets, AesGcmKey::new);
   }
 
   /**
@@ -52,7 +50,7 @@ public final class AttachmentCipher {
         transfer.payee().member(),
         configuration.number());
     ContentKey content = getContentKey(transfer, configuration);
-    Bytes nonce = Bytes.wrap(AesGcm.generateBytes(AesGcm.NONCE_BYTES));
+    Bytes nonce = Bytes.wrap(AesGcmKey.generateBytes(AesGcmKey.NONCE_BYTES));
     Bytes compressed = Bytes.wrap(AttachmentCompression.compressBytes(transfer.attachment()));
     return new Encoder()
         .writeByte(VERSION)
@@ -60,7 +58,7 @@ public final class AttachmentCipher {
         .writeFixedBytes(content.recipients())
         .writeFixedBytes(nonce)
         .writeFixedBytes(
-            AesGcm.encryptBytes(content.key(), nonce, encodeAssociatedData(transfer), compressed))
+            content.key().encryptBytes(nonce, encodeAssociatedData(transfer), compressed))
         .toBytes();
   }
 
@@ -81,17 +79,17 @@ public final class AttachmentCipher {
   public Optional<Bytes> decryptAttachment(Transfer transfer) {
     Decoder decoder = new Decoder(transfer.attachment());
     try {
-      Optional<SecretKey> key =
+      Optional<AesGcmKey> key =
           decoder.readByte() == VERSION ? keyRing.readContentKey(decoder) : Optional.empty();
       if (key.isEmpty()) {
         return Optional.empty();
       }
-      Bytes nonce = decoder.readFixedBytes(AesGcm.NONCE_BYTES);
+      Bytes nonce = decoder.readFixedBytes(AesGcmKey.NONCE_BYTES);
       Bytes ciphertext =
           decoder.readFixedBytes(transfer.attachment().getLength() - decoder.getOffset());
       return Optional.of(
           AttachmentCompression.decompressBytes(
-              AesGcm.decryptBytes(key.get(), nonce, encodeAssociatedData(transfer), ciphertext)));
+              key.get().decryptBytes(nonce, encodeAssociatedData(transfer), ciphertext)));
     } catch (DecodeException | GeneralSecurityException | DataFormatException _) {
       return Optional.empty();
     }
@@ -107,7 +105,7 @@ public final class AttachmentCipher {
   }
 
   private static ContentKey createContentKey(List<Bytes> recipientKeys) {
-    byte[] key = AesGcm.generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
+    byte[] key = AesGcmKey.generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
     Encoder recipients = new Encoder();
     List<Bytes> usableKeys = new ArrayList<>();
     for (Bytes recipientKey : recipientKeys) {
@@ -118,7 +116,7 @@ public final class AttachmentCipher {
                 usableKeys.add(recipientKey);
               });
     }
-    return new ContentKey(new SecretKeySpec(key, "AES"), recipients.toBytes(), usableKeys);
+    return new ContentKey(new AesGcmKey(key), recipients.toBytes(), usableKeys);
   }
 
   /** Binds the accounts and the amount, so that a copy in another transfer does not decrypt. */

@@ -7,8 +7,6 @@ import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import javax.crypto.SecretKey;
-import javax.crypto.spec.SecretKeySpec;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -34,7 +32,7 @@ final class FieldCipher {
   /** {@code privatePart} is empty if there is none, or if the reader is another member. */
   record Plaintext(Bytes privatePart, Bytes sharedPart) {}
 
-  private record OwnKeys(SecretKey privateKey, SecretKey sharedKey) {
+  private record OwnKeys(AesGcmKey privateKey, AesGcmKey sharedKey) {
     static OwnKeys deriveFrom(byte[] rootKey) {
       return new OwnKeys(deriveKey(rootKey, "private"), deriveKey(rootKey, "shared"));
     }
@@ -46,11 +44,11 @@ final class FieldCipher {
   private final LoadingCache<Readers, ContentKeys> contentKeys =
       KeyRing.createContentKeyCache(FieldCipher::createContentKeys);
   private final KeyRing<OwnKeys> ownKeys;
-  private final KeyRing<SecretKey> sharedKeys;
+  private final KeyRing<AesGcmKey> sharedKeys;
 
   FieldCipher(List<Bytes> secrets) {
     ownKeys = new KeyRing<>(secrets, OwnKeys::deriveFrom);
-    sharedKeys = new KeyRing<>(secrets, key -> new SecretKeySpec(key, "AES"));
+    sharedKeys = new KeyRing<>(secrets, AesGcmKey::new);
   }
 
   /** Returns false if each of the other keys has small order, and so no secret. */
@@ -60,18 +58,19 @@ final class FieldCipher {
 
   Bytes encryptField(Plaintext plaintext, Readers readers, Bytes associatedData) {
     ContentKeys content = contentKeys.getUnchecked(readers);
-    Bytes nonce = Bytes.wrap(AesGcm.generateBytes(AesGcm.NONCE_BYTES));
+    Bytes nonce = Bytes.wrap(AesGcmKey.generateBytes(AesGcmKey.NONCE_BYTES));
     Bytes privatePart =
         plaintext.privatePart().isEmpty()
             ? Bytes.EMPTY
-            : AesGcm.encryptBytes(
-                content.keys().privateKey(), nonce, associatedData, plaintext.privatePart());
+            : content
+                .keys()
+                .privateKey()
+                .encryptBytes(nonce, associatedData, plaintext.privatePart());
     Bytes sharedPart =
-        AesGcm.encryptBytes(
-            content.keys().sharedKey(), nonce, associatedData, plaintext.sharedPart());
+        content.keys().sharedKey().encryptBytes(nonce, associatedData, plaintext.sharedPart());
     return new Encoder(
             content.header().getLength()
-                + AesGcm.NONCE_BYTES
+                + AesGcmKey.NONCE_BYTES
                 + Integer.BYTES
                 + privatePart.getLength()
                 + sharedPart.getLength())
@@ -90,28 +89,27 @@ final class FieldCipher {
         return Optional.empty();
       }
       OwnKeys own = ownKeys.readContentKey(decoder).orElse(null);
-      Optional<SecretKey> other = sharedKeys.readContentKey(decoder);
-      SecretKey sharedKey = own != null ? own.sharedKey() : other.orElse(null);
+      Optional<AesGcmKey> other = sharedKeys.readContentKey(decoder);
+      AesGcmKey sharedKey = own != null ? own.sharedKey() : other.orElse(null);
       if (sharedKey == null) {
         return Optional.empty();
       }
-      Bytes nonce = decoder.readFixedBytes(AesGcm.NONCE_BYTES);
+      Bytes nonce = decoder.readFixedBytes(AesGcmKey.NONCE_BYTES);
       Bytes privatePart = decoder.readBytes(field.getLength());
       Bytes sharedPart = decoder.readFixedBytes(field.getLength() - decoder.getOffset());
       return Optional.of(
           new Plaintext(
               own == null || privatePart.isEmpty()
                   ? Bytes.EMPTY
-                  : Bytes.wrap(
-                      AesGcm.decryptBytes(own.privateKey(), nonce, associatedData, privatePart)),
-              Bytes.wrap(AesGcm.decryptBytes(sharedKey, nonce, associatedData, sharedPart))));
+                  : Bytes.wrap(own.privateKey().decryptBytes(nonce, associatedData, privatePart)),
+              Bytes.wrap(sharedKey.decryptBytes(nonce, associatedData, sharedPart))));
     } catch (DecodeException | GeneralSecurityException _) {
       return Optional.empty();
     }
   }
 
   private static ContentKeys createContentKeys(Readers readers) {
-    byte[] rootKey = AesGcm.generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
+    byte[] rootKey = AesGcmKey.generateBytes(KeyWrapping.CONTENT_KEY_BYTES);
     OwnKeys keys = OwnKeys.deriveFrom(rootKey);
     Encoder header = new Encoder().writeByte(VERSION);
     writeRecipients(header, rootKey, readers.ownKeys());
@@ -130,11 +128,11 @@ final class FieldCipher {
     return recipients.size();
   }
 
-  private static SecretKey deriveKey(byte[] rootKey, String label) {
+  private static AesGcmKey deriveKey(byte[] rootKey, String label) {
     byte[] digest =
         Hashing.hmacSha256(rootKey)
             .hashString("tierlog/1/record/" + label, StandardCharsets.US_ASCII)
             .asBytes();
-    return new SecretKeySpec(Arrays.copyOf(digest, KeyWrapping.CONTENT_KEY_BYTES), "AES");
+    return new AesGcmKey(Arrays.copyOf(digest, KeyWrapping.CONTENT_KEY_BYTES));
   }
 }
