@@ -35,7 +35,7 @@ public interface Observer {
   default void onSynced(Machine machine) {}
 
   /** Reports that the appended engine states and blocks are durable, but perhaps no more. */
-  default void onSafetySynced(Machine machine) {}
+  default void onSafetySynced(Machine machine, long logPosition) {}
 
   default void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {}
 

@@ -58,8 +58,8 @@ final class ObserverList implements Observer {
   }
 
   @Override
-  public void onSafetySynced(Machine machine) {
-    observers.forEach(observer -> observer.onSafetySynced(machine));
+  public void onSafetySynced(Machine machine, long logPosition) {
+    observers.forEach(observer -> observer.onSafetySynced(machine, logPosition));
   }
 
   @Override

@@ -321,7 +321,7 @@ final class ReplicaProcess implements ReplicaListener {
     if (result.logPosition() == result.safetyPosition()) {
       observer.onSynced(machine);
     } else {
-      observer.onSafetySynced(machine);
+      observer.onSafetySynced(machine, result.logPosition());
     }
     return target -> target.onSafetySynced(result);
   }

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
@@ -40,6 +42,8 @@ public final class SyncedBeforeSent implements Invariant {
     final List<EngineState> unsyncedStates = new ArrayList<>();
     final Map<ProposalRef, Proposal> unsyncedProposals = new HashMap<>();
 
+    final NavigableMap<Long, ProposalRef> unsyncedBatchesByPosition = new TreeMap<>();
+
     /** The blocks that order a batch which is not durable. */
     final Set<ProposalRef> incompleteBlocks = new HashSet<>();
 
@@ -60,6 +64,9 @@ public final class SyncedBeforeSent implements Invariant {
 
     void addProposal(Proposal proposal) {
       unsyncedProposals.put(proposal.getRef(), proposal);
+      if (!proposal.getEngine().isTopLayer()) {
+        unsyncedBatchesByPosition.put(store.getLastBatchPosition(), proposal.getRef());
+      }
       if (proposal.getEngine().isTopLayer()
           && proposal.getBlock().cut().stream()
               .filter(tip -> tip.certificate() != null)
@@ -81,6 +88,13 @@ public final class SyncedBeforeSent implements Invariant {
       }
     }
 
+    /** The store's own tasks also sync the log, of which no observer is told. */
+    void markBatchesSynced(long logPosition) {
+      Map<Long, ProposalRef> synced = unsyncedBatchesByPosition.headMap(logPosition);
+      synced.values().forEach(unsyncedProposals::remove);
+      synced.clear();
+    }
+
     void markSafetySynced() {
       recordLocks(unsyncedStates);
       unsyncedStates.forEach(state -> syncedStates.put(state.getEngine(), state));
@@ -90,6 +104,7 @@ public final class SyncedBeforeSent implements Invariant {
 
     void markSynced() {
       unsyncedProposals.clear();
+      unsyncedBatchesByPosition.clear();
       incompleteBlocks.clear();
       recordLocks(syncedStates.values());
       markSafetySynced();
@@ -154,7 +169,8 @@ public final class SyncedBeforeSent implements Invariant {
   }
 
   @Override
-  public void onSafetySynced(Machine machine) {
+  public void onSafetySynced(Machine machine, long logPosition) {
+    getDisk(machine).markBatchesSynced(logPosition);
     getDisk(machine).markSafetySynced();
   }
 
