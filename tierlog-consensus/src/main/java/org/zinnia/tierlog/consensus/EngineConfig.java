@@ -96,11 +96,6 @@ public record EngineConfig(
     return timing.roundTripMs();
   }
 
-  /** Returns the time between the proposals of a leader that is short of CPU. */
-  int getMaxProposalIntervalMs() {
-    return proposalIntervalMs + Math.min(proposalIntervalMs / 2, roundTripMs() / 3);
-  }
-
   /** Returns the time between the proposals of a leader without a queue. */
   int getMinProposalIntervalMs() {
     if (!isTopLayer()) {

@@ -2,7 +2,8 @@ package org.zinnia.tierlog.consensus;
 
 /**
  * Decides when a leader with work may propose. Each proposal has a fixed cost on every replica, so
- * the interval grows with the leader's queue delay. See docs/internals/consensus.md.
+ * the interval grows with the pace, and is shorter while the leader has spare CPU. See
+ * docs/internals/consensus.md.
  */
 final class ProposalPacer {
   /** Leaves room in the pipeline for the proposals that follow a late certificate. */
@@ -15,6 +16,8 @@ final class ProposalPacer {
 
   /** The share of its even spacing by which a block may follow the previous one. */
   private static final double MIN_SPACING_RATIO = 0.7;
+
+  private static final int MAX_PACE_ROUNDS = 2;
 
   private final EngineConfig config;
   private final StepClock clock;
@@ -67,19 +70,22 @@ final class ProposalPacer {
   }
 
   void onCertificate(long proposedAtMs) {
-    long roundMs = Math.min(clock.getNowMs() - proposedAtMs, config.roundTripMs());
+    long roundMs =
+        Math.min(clock.getNowMs() - proposedAtMs, config.roundTripMs() + clock.getPaceMs());
     double gain = minRoundMs == Long.MAX_VALUE ? 1 : ROUND_TIME_GAIN;
     smoothedRoundMs += gain * (roundMs - smoothedRoundMs);
     minRoundMs = Math.min(minRoundMs, roundMs);
   }
 
   private int computeIntervalMs() {
-    return Math.clamp(
-        (long) config.proposalIntervalMs()
-            * clock.getQueueDelayUs()
-            / StepClock.BUSY_QUEUE_DELAY_US,
-        config.getMinProposalIntervalMs(),
-        config.getMaxProposalIntervalMs());
+    // Liars may have inflated this replica's pace, but a quorum certifies without them.
+    return Math.min(clock.getPaceMs(), (int) (MAX_PACE_ROUNDS * smoothedRoundMs))
+        + Math.clamp(
+            (long) config.proposalIntervalMs()
+                * clock.getQueueDelayUs()
+                / StepClock.BUSY_QUEUE_DELAY_US,
+            config.getMinProposalIntervalMs(),
+            config.proposalIntervalMs());
   }
 
   /**

@@ -54,11 +54,20 @@ class ProposalPacerTest {
   }
 
   @Test
-  void aQueueLengthensTheInterval() {
-    clock.setQueueDelayUs(4 * StepClock.BUSY_QUEUE_DELAY_US);
+  void thePaceLengthensTheInterval() {
+    clock.setQueueDelayUs(StepClock.BUSY_QUEUE_DELAY_US);
+    clock.setPaceMs(50);
     runOneSecond(85);
 
     assertThat(blockCount).isEqualTo(7);
+  }
+
+  @Test
+  void aPaceThatNoCertificateConfirmsHardlySlowsTheLeader() {
+    clock.setPaceMs(600);
+    runOneSecond(20);
+
+    assertThat(blockCount).isGreaterThan(10);
   }
 
   /** Bug 74: each further batch delayed the late certificates of all lanes. */

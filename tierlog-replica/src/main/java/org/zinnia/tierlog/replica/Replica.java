@@ -44,6 +44,7 @@ import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.mempool.entry.Admission;
 import org.zinnia.tierlog.mempool.entry.EntryReplica;
 import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
+import org.zinnia.tierlog.mempool.flow.PaceMonitor;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.ExecutedStates;
 import org.zinnia.tierlog.ordering.block.TopLayer;
@@ -119,6 +120,7 @@ public final class Replica {
   private final PromotionRequester promotionRequester;
   private StreamCounters counters;
   private EpochRuntime runtime;
+  private final PaceMonitor pace;
   private EntryReplica entry;
   private long caughtUpAtMs = Long.MIN_VALUE;
   private long installedSnapshotCount;
@@ -161,6 +163,7 @@ public final class Replica {
           }
         };
     this.outbox = new Outbox(keys.member(), observedNetwork, clock);
+    this.pace = new PaceMonitor(clock, outbox, random);
     this.diskTrust =
         new DiskTrust(
             keys,
@@ -568,6 +571,7 @@ public final class Replica {
       if (runtime.isVoter()) {
         runtime.poll();
         entry.poll();
+        pace.poll(getEpoch());
         if (entry.hasPendingBundles()) {
           replyCollector.extendInterest();
         }
@@ -996,6 +1000,8 @@ public final class Replica {
       int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     if (message instanceof MempoolMessage.CreditGrant grant) {
       entry.onGrant(sender, grant);
+    } else if (message instanceof MempoolMessage.Probe probe) {
+      pace.onProbe(sender, probe);
     } else if (!sync.serveRequest(sender, message, runtime) && runtime.isVoter()) {
       runtime.onMessage(sender, message, bundles);
     }

@@ -53,8 +53,8 @@ final class ProtocolThread implements MessageReceiver, ReplicaHandle {
   /** The queue delay is a mean of about this many events, which is under a second with load. */
   private static final int QUEUE_DELAY_SAMPLE_COUNT = 64;
 
-  /** One pause of the process must not slow the proposals that follow it. */
-  private static final int MAX_QUEUE_DELAY_US = 4 * StepClock.BUSY_QUEUE_DELAY_US;
+  /** Bounds the weight of one pause of the process. */
+  private static final int MAX_QUEUE_DELAY_US = 32 * StepClock.BUSY_QUEUE_DELAY_US;
 
   /** Builds the replica, on the protocol thread. */
   interface ReplicaFactory {

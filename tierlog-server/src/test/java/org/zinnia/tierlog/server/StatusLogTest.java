@@ -52,7 +52,7 @@ class StatusLogTest {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(0, 1, 0, 0, false),
+        new LoadState(0, 1, 0, 0, false, 0),
         Checkpoint.GENESIS,
         0,
         0,

@@ -5,8 +5,22 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.log.Bundle;
 
-/** A message that brings bundles to a lane's leader, or controls their flow. */
+/** A message that brings bundles to a lane's leader, or controls their flow and pace. */
 public sealed interface MempoolMessage extends PeerMessage.Scoped {
+  /**
+   * Measures a round trip between two protocol threads. The receiver returns it as an answer.
+   *
+   * @param sentMs the time on the clock of the replica that measures
+   * @param queueDelayUs how long events wait for the sender's protocol thread
+   */
+  record Probe(EngineId engine, long sentMs, int queueDelayUs, boolean isAnswer)
+      implements MempoolMessage {
+    public Probe {
+      Checks.checkRange("sentMs", sentMs, 0, Limits.MAX_COUNTER);
+      Checks.checkRange("queueDelayUs", queueDelayUs, 0, Integer.MAX_VALUE);
+    }
+  }
+
   /** A client's bundle on its way to a lane leader. */
   record BundleForward(EngineId engine, Route route, Bundle bundle) implements MempoolMessage {
     /** What the sender expects of a committee member that is not the leader. */

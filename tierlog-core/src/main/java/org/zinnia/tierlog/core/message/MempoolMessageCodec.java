@@ -2,6 +2,7 @@ package org.zinnia.tierlog.core.message;
 
 import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
 import org.zinnia.tierlog.core.message.MempoolMessage.CreditGrant;
+import org.zinnia.tierlog.core.message.MempoolMessage.Probe;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
@@ -15,6 +16,7 @@ final class MempoolMessageCodec {
 
   private static final int BUNDLE_FORWARD = FIRST_TYPE;
   private static final int CREDIT_GRANT = FIRST_TYPE + 1;
+  private static final int PROBE = FIRST_TYPE + 2;
 
   private MempoolMessageCodec() {}
 
@@ -31,6 +33,12 @@ final class MempoolMessageCodec {
               .writeInt(m.member())
               .writeLong(m.cost())
               .writeBoolean(m.isThrottled());
+      case Probe m ->
+          out.writeByte(PROBE)
+              .write(m.engine())
+              .writeLong(m.sentMs())
+              .writeInt(m.queueDelayUs())
+              .writeBoolean(m.isAnswer());
     }
   }
 
@@ -40,6 +48,7 @@ final class MempoolMessageCodec {
           new BundleForward(EngineId.decode(in), decodeRoute(in.readByte()), Bundle.decode(in));
       case CREDIT_GRANT ->
           new CreditGrant(EngineId.decode(in), in.readInt(), in.readLong(), in.readBoolean());
+      case PROBE -> new Probe(EngineId.decode(in), in.readLong(), in.readInt(), in.readBoolean());
       default -> throw new DecodeException("unknown message type " + type);
     };
   }

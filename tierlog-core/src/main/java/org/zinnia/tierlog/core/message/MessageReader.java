@@ -144,7 +144,8 @@ public final class MessageReader {
   private static boolean hasValidTier(PeerMessage.Scoped message) {
     EngineId engine = message.engine();
     return switch (message) {
-      case OrderingMessage.BlockRequest _,
+      case MempoolMessage.Probe _,
+          OrderingMessage.BlockRequest _,
           OrderingMessage.EvidenceReport _,
           OrderingMessage.GovernanceReport _,
           OrderingMessage.PromotionRequest _,

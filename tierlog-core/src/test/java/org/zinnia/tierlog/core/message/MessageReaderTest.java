@@ -138,6 +138,7 @@ class MessageReaderTest {
               TOP_LAYER, 4, 0, Collections.nCopies(2, new LaneStatus(batch.getParent(), ref))),
           new BundleForward(LANE, BundleForward.Route.ESCALATED, bundle.getBundle()),
           new MempoolMessage.CreditGrant(LANE, STREAM.member(), 7, true),
+          new MempoolMessage.Probe(TOP_LAYER, 7, 9, true),
           new PeerMessage.Sync(new SyncMessage.SnapshotRequest(1, 9)),
           new PeerMessage.Sync(
               new SyncMessage.SnapshotOffer(

@@ -16,7 +16,6 @@ import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward.Route;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
@@ -34,7 +33,6 @@ final class CreditSender {
 
   private final StepClock clock;
   private final Outbox outbox;
-  private final Epoch epoch;
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final PendingStreams streams;
@@ -54,15 +52,9 @@ final class CreditSender {
   private record Grant(int leader, long cost, boolean isThrottled, long expiryMs) {}
 
   CreditSender(
-      StepClock clock,
-      Outbox outbox,
-      Epoch epoch,
-      List<Lane> lanes,
-      LoadMeter load,
-      PendingStreams streams) {
+      StepClock clock, Outbox outbox, List<Lane> lanes, LoadMeter load, PendingStreams streams) {
     this.clock = clock;
     this.outbox = outbox;
-    this.epoch = epoch;
     this.lanes = lanes;
     this.load = load;
     this.streams = streams;
@@ -92,7 +84,7 @@ final class CreditSender {
     Grant grant = findGrant(lane, member);
     return grant != null
         && grant.isThrottled()
-        && clock.getNowMs() < grant.expiryMs() + epoch.getTiming().grantLifetimeMs();
+        && clock.getNowMs() < grant.expiryMs() + load.getTiming().grantLifetimeMs();
   }
 
   /** Returns whether a grant that throttles any member is still valid. */
@@ -143,7 +135,7 @@ final class CreditSender {
         && lane.getCommittee().contains(outbox.getSelf())) {
       load.onOverloadNotice();
     } else if (sender == lane.getLeader() && !streams.getStreams(grant.member()).isEmpty()) {
-      long expiryMs = clock.getNowMs() + epoch.getTiming().grantLifetimeMs();
+      long expiryMs = clock.getNowMs() + load.getTiming().grantLifetimeMs();
       grants.put(
           new GrantKey(lane.getIndex(), grant.member()),
           new Grant(sender, grant.cost(), grant.isThrottled(), expiryMs));
@@ -196,7 +188,7 @@ final class CreditSender {
 
   private int getReceiver(Lane lane) {
     Path path = pathsByLane.get(lane.getIndex());
-    long lifetimeMs = (long) PATH_LIFETIME_TARGET_DELAYS * epoch.getTiming().targetDelayMs();
+    long lifetimeMs = (long) PATH_LIFETIME_TARGET_DELAYS * load.getTiming().targetDelayMs();
     return path != null
             && path.leader() == lane.getLeader()
             && clock.getNowMs() - path.sinceMs() < lifetimeMs

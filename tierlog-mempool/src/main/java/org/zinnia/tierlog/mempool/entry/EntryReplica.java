@@ -21,7 +21,6 @@ import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -48,7 +47,6 @@ public final class EntryReplica {
   /** When the log last took a pending bundle of each member. */
   private final Map<Integer, Long> orderedMsByMember = new HashMap<>();
 
-  private Timing timing;
   private LoadMeter load;
   private int memberCount;
   private CreditSender sender;
@@ -78,9 +76,8 @@ public final class EntryReplica {
   /** Resends everything that is still authorised to the lanes of {@code epoch}. */
   public void startEpoch(Epoch epoch, List<Lane> lanes, LoadMeter load) {
     this.load = load;
-    timing = epoch.getTiming();
     memberCount = epoch.getValidators().getSize();
-    sender = new CreditSender(clock, outbox, epoch, lanes, load, streams);
+    sender = new CreditSender(clock, outbox, lanes, load, streams);
     router =
         new StreamRouter(clock, outbox, random, epoch, lanes, load, progress, counters, sender);
     cursors = lanes.stream().map(LaneCursor::new).toList();
@@ -99,14 +96,15 @@ public final class EntryReplica {
   }
 
   public LogCondition getLogCondition() {
-    if (progress.limitToRunningMs(Long.MAX_VALUE) < timing.targetDelayMs()) {
+    if (progress.limitToRunningMs(Long.MAX_VALUE) < load.getTiming().targetDelayMs()) {
       return LogCondition.STALLED;
     }
     // A false report only makes a client wait longer before it hedges.
     boolean isOverloaded =
         sender.hasThrottledMember()
+            || progress.isRecovering()
             || load.isOverloaded()
-            || load.getOrderDelayMs() > timing.minHedgeDelayMs();
+            || load.getOrderDelayMs() > load.getTiming().minHedgeDelayMs();
     return isOverloaded ? LogCondition.OVERLOADED : LogCondition.NORMAL;
   }
 
@@ -118,7 +116,8 @@ public final class EntryReplica {
         (int) throttledCount,
         hedgeCount,
         unsavedMs,
-        unsavedMs > (long) STALL_TARGET_DELAYS * timing.targetDelayMs());
+        unsavedMs > (long) STALL_TARGET_DELAYS * load.getTiming().targetDelayMs(),
+        clock.getPaceMs());
   }
 
   /** Returns the {@link Cost} that {@code member} may submit now. If positive, any bundle fits. */
@@ -137,7 +136,7 @@ public final class EntryReplica {
       return new Admission.Refused(
           "the bundle is of writer generation %d, expected %d"
               .formatted(header.writerId(), counters.getNextSequence(id.getGenerationStream())),
-          timing.roundTripMs());
+          load.getTiming().roundTripMs());
     }
     PendingStream stream =
         Objects.requireNonNullElseGet(
@@ -151,7 +150,7 @@ public final class EntryReplica {
                   quotas.getCost(id.member()),
                   id.member(),
                   followsGap ? ", and lacks a sequence below " + header.firstSequence() : ""),
-          timing.roundTripMs());
+          load.getTiming().roundTripMs());
     }
 
     if (stream.isEmpty()) {
@@ -175,7 +174,7 @@ public final class EntryReplica {
    */
   public void onCommitted(CommittedBlock block, boolean isCurrent) {
     boolean endsOutage = progress.isInOutage();
-    progress.onCommitted(isCurrent, timing.proposalTimeoutMs());
+    progress.onCommitted(isCurrent, load.getTiming());
     if (streams.isEmpty()) {
       return;
     }
@@ -195,15 +194,15 @@ public final class EntryReplica {
     removeStreams(PendingStream::isEmpty);
     if (endsOutage) {
       // The outage may have lost bundles on their way, for which no lane is to blame.
-      streams.listStreams().forEach(router::restartStream);
+      router.restartStreams(streams.listStreams());
     }
     sendAllBundles();
   }
 
   public void poll() {
     cursors.forEach(this::followLane);
-    if (!streams.isEmpty() && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
-      long expiryMs = (long) EXPIRY_TARGET_DELAYS * timing.targetDelayMs();
+    if (!streams.isEmpty() && nextCheck.restartIfExpired(load.getTiming().laneIntervalMs())) {
+      long expiryMs = (long) EXPIRY_TARGET_DELAYS * load.getTiming().targetDelayMs();
       removeStreams(
           stream -> progress.limitToRunningMs(stream.getUnorderedMs(clock.getNowMs())) > expiryMs);
       hedgeCount += router.checkStreams(streams.listStreams());

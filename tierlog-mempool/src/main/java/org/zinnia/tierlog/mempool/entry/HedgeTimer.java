@@ -18,13 +18,11 @@ final class HedgeTimer {
   private static final int QUEUEING_FACTOR = 3;
 
   private static final int MAX_QUEUEING_TARGET_DELAYS = 8;
-  private static final int RECOVERY_TARGET_DELAYS = 4;
 
   /** A bundle is first given the time to pass two links of 1 MB/s. */
   private static final int TRANSFER_BYTES_PER_MS = 500;
 
   private final StepClock clock;
-  private final Timing timing;
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final LogProgress progress;
@@ -36,14 +34,12 @@ final class HedgeTimer {
 
   HedgeTimer(
       StepClock clock,
-      Timing timing,
       List<Lane> lanes,
       LoadMeter load,
       LogProgress progress,
       CreditSender sender,
       LaneSelector selector) {
     this.clock = clock;
-    this.timing = timing;
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
@@ -58,7 +54,9 @@ final class HedgeTimer {
   void sampleLanes() {
     if (lanes.stream()
         .allMatch(
-            lane -> !selector.isActive(lane) || lane.getWaitingMs() > timing.minHedgeDelayMs())) {
+            lane ->
+                !selector.isActive(lane)
+                    || lane.getWaitingMs() > load.getTiming().minHedgeDelayMs())) {
       allLanesWaitedMs = clock.getNowMs();
     }
   }
@@ -78,23 +76,24 @@ final class HedgeTimer {
       elapsedMs = progress.limitToRunningMs(elapsedMs);
     }
 
-    boolean isThrottled = isRecovering() || sender.isThrottled(lane, stream.getId().member());
+    boolean isThrottled =
+        progress.isRecovering() || sender.isThrottled(lane, stream.getId().member());
     // Lying leaders also lengthen the order delay, by stalling tier 2 or by proposing two branches.
     long orderDelayMs =
         Math.min(
             load.getOrderDelayMs(),
-            load.isOverloaded() ? Long.MAX_VALUE : timing.minHedgeDelayMs());
+            load.isOverloaded() ? Long.MAX_VALUE : load.getTiming().minHedgeDelayMs());
     long usualMs =
         Math.max(
             isThrottled ? selector.getUsualLatencyMs() : orderDelayMs * 3 / 2,
-            timing.minHedgeDelayMs());
+            load.getTiming().minHedgeDelayMs());
     double baseMs = usualMs + computeTransferMs(stream, bundle);
     if (elapsedMs <= baseMs || lane.getSilenceMs() >= 2 * usualMs) {
       return elapsedMs / baseMs;
     }
     // The bundle waits for its member's earlier ones, but a fair queue gives each stream a turn.
     long unservedMs =
-        isRecovering() ? 0 : Math.min(elapsedMs, stream.getUnservedMs(clock.getNowMs()));
+        progress.isRecovering() ? 0 : Math.min(elapsedMs, stream.getUnservedMs(clock.getNowMs()));
     long turnCost = sender.computeTurnCost(stream.getLane(), stream.getId().member());
     return Math.max(
         elapsedMs / (baseMs + computeQueueingMs(stream, stream.getQueuedCost(), isThrottled)),
@@ -111,7 +110,7 @@ final class HedgeTimer {
         Math.min(stream.getBatchedMs(clock.getNowMs()), clock.getNowMs() - allLanesWaitedMs);
     return progress.limitToRunningMs(elapsedMs)
         / (selector.getUsualLatencyMs()
-            + timing.minHedgeDelayMs()
+            + load.getTiming().minHedgeDelayMs()
             + computeTransferMs(stream, bundle));
   }
 
@@ -129,13 +128,13 @@ final class HedgeTimer {
     boolean areCopiesAffordable =
         (long) lane.getCommittee().getSize() * bundle.getByteCount() <= carriedBytes
             && !(isLarge(bundle.getByteCount()) && lane.getTransferBackoffMs() > 0);
-    boolean isLogRunning = progress.limitToRunningMs(unbatchedMs) > timing.roundTripMs();
+    boolean isLogRunning = progress.limitToRunningMs(unbatchedMs) > load.getTiming().roundTripMs();
     // In an overload, a large committee's copies on a first suspicion would slow a correct leader.
     return areCopiesAffordable
         && (stream.getHedgeCount() > 0
             || !load.isOverloaded()
             || lane.getCommittee().getSize() < Pacer.LARGE_COMMITTEE_SIZE)
-        && (lane.getSilenceMs() < timing.minHedgeDelayMs()
+        && (lane.getSilenceMs() < load.getTiming().minHedgeDelayMs()
             || (isLogRunning && (stream.getHedgeCount() > 0 || lane.getWaitingMs() == 0)));
   }
 
@@ -145,21 +144,16 @@ final class HedgeTimer {
    */
   private double computeQueueingMs(PendingStream stream, long cost, boolean isThrottled) {
     if (!isThrottled) {
-      return Math.min(timing.targetDelayMs(), cost / load.getLaneRate(stream.getLane()));
+      return Math.min(load.getTiming().targetDelayMs(), cost / load.getLaneRate(stream.getLane()));
     }
     int member = stream.getId().member();
     boolean isLogFull =
-        isRecovering()
+        progress.isRecovering()
             || (load.isCongested() && load.isOverloaded())
             || 2 * sender.countThrottlingLanes(member) > load.getActiveLaneCount();
     return Math.min(
-        (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * timing.targetDelayMs(),
+        (isLogFull ? MAX_QUEUEING_TARGET_DELAYS : 1) * load.getTiming().targetDelayMs(),
         QUEUEING_FACTOR * cost / load.getFairRate(stream.getLane(), member));
-  }
-
-  /** After an outage every member has a backlog, before any grant can say so. */
-  private boolean isRecovering() {
-    return progress.getRecoveryMs() < (long) RECOVERY_TARGET_DELAYS * timing.targetDelayMs();
   }
 
   /** Returns whether the lane's links may be busy with the chunks of {@code bundle}. */

@@ -45,7 +45,7 @@ final class LaneSelector {
   private final StepClock clock;
   private final RandomGenerator random;
   private final Epoch epoch;
-  private final long targetDelayMs;
+
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final LogProgress progress;
@@ -67,7 +67,7 @@ final class LaneSelector {
     this.clock = clock;
     this.random = random;
     this.epoch = epoch;
-    this.targetDelayMs = epoch.getTiming().targetDelayMs();
+    long targetDelayMs = load.getTiming().targetDelayMs();
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
@@ -95,7 +95,7 @@ final class LaneSelector {
   boolean isFailing(Lane lane) {
     return lane.isSuspended()
         || peers.isInBackoff(lane.getIndex(), clock.getNowMs())
-        || progress.limitToRunningMs(lane.getWaitingMs()) > targetDelayMs;
+        || progress.limitToRunningMs(lane.getWaitingMs()) > getTargetDelayMs();
   }
 
   /** Returns whether the lane is the home of some streams, and so no idle spare. */
@@ -109,22 +109,22 @@ final class LaneSelector {
     activeLanes = listActiveLanes();
     for (Lane lane : lanes) {
       long sampledMs = sampleTimesMs.getOrDefault(lane.getIndex(), nowMs);
-      if (nowMs - sampledMs > SAMPLE_LIFETIME * targetDelayMs
+      if (nowMs - sampledMs > SAMPLE_LIFETIME * getTargetDelayMs()
           && !peers.hasFailed(lane.getIndex(), nowMs)) {
         resetLane(lane);
       }
     }
     usualLatencyMs =
         Math.min(
-            MAX_USUAL_LATENCY * targetDelayMs,
+            MAX_USUAL_LATENCY * getTargetDelayMs(),
             sampleTimesMs.keySet().stream()
                 .mapToLong(lane -> getLatencyMs(lanes.get(lane)))
                 .min()
-                .orElse(targetDelayMs / 2));
+                .orElse(getTargetDelayMs() / 2));
 
     List<Lane> working = lanes.stream().filter(lane -> !isFailing(lane)).toList();
     long minLatencyMs = working.stream().mapToLong(this::getLatencyMs).min().orElse(0);
-    double maxLatencyMs = LATENCY_TOLERANCE_FACTOR * minLatencyMs + epoch.getTiming().roundTripMs();
+    double maxLatencyMs = LATENCY_TOLERANCE_FACTOR * minLatencyMs + load.getTiming().roundTripMs();
     goodLanes = working.stream().filter(lane -> getLatencyMs(lane) <= maxLatencyMs).toList();
   }
 
@@ -158,7 +158,7 @@ final class LaneSelector {
             .thenComparing(
                 lane ->
                     Math.max(lane.getWaitingMs(), lane.getSilenceMs())
-                        > epoch.getTiming().minHedgeDelayMs())
+                        > load.getTiming().minHedgeDelayMs())
             .thenComparing(lane -> !goodLanes.contains(lane))
             .thenComparing(lane -> !isActive(lane)));
   }
@@ -173,7 +173,7 @@ final class LaneSelector {
     if (!isThrottled && load.isCongested() && !load.isOverloaded()) {
       return Optional.empty();
     }
-    long maxLatencyMs = getLatencyMs(current) + epoch.getTiming().roundTripMs();
+    long maxLatencyMs = getLatencyMs(current) + load.getTiming().roundTripMs();
     List<Lane> candidates =
         lanes.stream()
             .filter(
@@ -207,7 +207,7 @@ final class LaneSelector {
 
   /** Avoids a lane that is slow to be ordered. Tier 2 may be the cause, so this is no failure. */
   void suspendLane(Lane lane) {
-    peers.suspendPeer(lane.getIndex(), clock.getNowMs() + SUSPENSION * targetDelayMs);
+    peers.suspendPeer(lane.getIndex(), clock.getNowMs() + SUSPENSION * getTargetDelayMs());
   }
 
   /** Discards the lane's samples and failures, as for a new leader. */
@@ -246,7 +246,11 @@ final class LaneSelector {
     }
     return isActive(lane)
         ? usualLatencyMs
-        : Math.min(usualLatencyMs, Math.max(targetDelayMs / 2, load.getOrderDelayMs()));
+        : Math.min(usualLatencyMs, Math.max(getTargetDelayMs() / 2, load.getOrderDelayMs()));
+  }
+
+  private long getTargetDelayMs() {
+    return load.getTiming().targetDelayMs();
   }
 
   private Lane getHomeLane(StreamId stream) {

@@ -9,10 +9,12 @@ package org.zinnia.tierlog.mempool.entry;
  * @param unsavedMs the longest time for which a member has had bundles here that the log could
  *     take, and none ordered
  * @param isStalled whether that time is beyond what any fault or overload explains
+ * @param paceMs by how much peers answer later than usual, which widens every interval and timeout
  */
 public record LoadState(
     long creditCost,
     int throttledMemberCount,
     long hedgeCount,
     long unsavedMs,
-    boolean isStalled) {}
+    boolean isStalled,
+    int paceMs) {}

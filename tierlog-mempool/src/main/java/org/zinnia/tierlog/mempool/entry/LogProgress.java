@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.mempool.entry;
 
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /** Whether tier 2 is committing. While it is not, no lane is to blame and no resend can help. */
 final class LogProgress {
@@ -12,11 +13,13 @@ final class LogProgress {
   /** A stall of this many stall timeouts has outlasted a change of leader. */
   private static final int OUTAGE_TIMEOUTS = 3;
 
+  private static final int RECOVERY_TARGET_DELAYS = 4;
+
   private final StepClock clock;
   private long committedMs;
   private long stalledAtMs;
   private long outageAtMs;
-  private long outageEndMs = Long.MIN_VALUE / 2;
+  private long recoveryEndMs = Long.MIN_VALUE;
   private long resumedMs = Long.MIN_VALUE / 2;
 
   LogProgress(StepClock clock) {
@@ -24,21 +27,27 @@ final class LogProgress {
   }
 
   /** Reports a block. {@code isCurrent} is false for one that is only part of catching up. */
-  void onCommitted(boolean isCurrent, long stallTimeoutMs) {
+  void onCommitted(boolean isCurrent, Timing timing) {
     long nowMs = clock.getNowMs();
+    long stallTimeoutMs = timing.proposalTimeoutMs();
     if (!isCurrent
         || (isStalled() && nowMs - resumedMs > MIN_RESTART_INTERVAL_TIMEOUTS * stallTimeoutMs)) {
       resumedMs = nowMs;
     }
-    outageEndMs = isInOutage() ? nowMs : outageEndMs;
+    if (isInOutage()) {
+      recoveryEndMs = nowMs + (long) RECOVERY_TARGET_DELAYS * timing.targetDelayMs();
+    }
     committedMs = nowMs;
     stalledAtMs = nowMs + stallTimeoutMs;
     outageAtMs = nowMs + OUTAGE_TIMEOUTS * stallTimeoutMs;
   }
 
-  /** Returns how long ago the last outage ended. */
-  long getRecoveryMs() {
-    return clock.getNowMs() - outageEndMs;
+  /**
+   * Returns whether an outage has just ended. Every member then has a backlog, before any grant can
+   * say so.
+   */
+  boolean isRecovering() {
+    return clock.getNowMs() < recoveryEndMs;
   }
 
   boolean isInOutage() {

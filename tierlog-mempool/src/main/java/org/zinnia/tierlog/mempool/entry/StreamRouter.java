@@ -13,7 +13,6 @@ import org.zinnia.tierlog.dissemination.lane.HeldBatch;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -38,7 +37,6 @@ final class StreamRouter {
   private final StepClock clock;
   private final Outbox outbox;
   private final RandomGenerator random;
-  private final Timing timing;
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final LogProgress progress;
@@ -63,7 +61,6 @@ final class StreamRouter {
     this.clock = clock;
     this.outbox = outbox;
     this.random = random;
-    this.timing = epoch.getTiming();
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
@@ -71,14 +68,17 @@ final class StreamRouter {
     this.sender = sender;
     this.selector =
         new LaneSelector(clock, random, epoch, lanes, load, progress, sender::hasThrottledMember);
-    this.timer = new HedgeTimer(clock, timing, lanes, load, progress, sender, selector);
+    this.timer = new HedgeTimer(clock, lanes, load, progress, sender, selector);
   }
 
   /** Lists the unsuspended lanes that were given bundles, and whose ordered tip does not move. */
   List<Integer> listStalledLanes() {
     return lanes.stream()
         .filter(lane -> !lane.isSuspended() && selector.isFailing(lane))
-        .filter(lane -> Math.max(lane.getWaitingMs(), lane.getSilenceMs()) > timing.targetDelayMs())
+        .filter(
+            lane ->
+                Math.max(lane.getWaitingMs(), lane.getSilenceMs())
+                    > load.getTiming().targetDelayMs())
         .map(Lane::getIndex)
         .toList();
   }
@@ -88,9 +88,18 @@ final class StreamRouter {
     assignLane(stream, selector.chooseLane(stream.getId()));
   }
 
-  /** Has the stream send again what its lane's batches lack. */
-  void restartStream(PendingStream stream) {
-    assignLane(stream, lanes.get(stream.getLane()));
+  /**
+   * Has the stream send again what its lane's batches lack. One without a batch may use a spare.
+   */
+  void restartStreams(List<PendingStream> streams) {
+    selector.rankLanes();
+    for (PendingStream stream : streams) {
+      assignLane(
+          stream,
+          stream.findBatchedBundle() == null
+              ? selector.chooseLane(stream.getId())
+              : lanes.get(stream.getLane()));
+    }
   }
 
   /** Counts as omitted the stream's bundles whose batches no longer count. It sends nothing. */
@@ -169,7 +178,7 @@ final class StreamRouter {
   private void checkLaneRate(PendingStream stream, Lane lane) {
     if (stream.hasSendableBundle()
         && load.getLaneRate(lane.getIndex()) < load.getMinBackloggedRate()) {
-      sender.switchPath(lane, clock.getNowMs() - 2L * timing.targetDelayMs(), random);
+      sender.switchPath(lane, clock.getNowMs() - 2L * load.getTiming().targetDelayMs(), random);
     }
   }
 
@@ -179,7 +188,7 @@ final class StreamRouter {
     boolean hasBacklog =
         stream.hasSendableBundle()
             || (stream.findUnbatchedBundle() != null
-                && stream.getUnbatchedMs(nowMs) > timing.minHedgeDelayMs());
+                && stream.getUnbatchedMs(nowMs) > load.getTiming().minHedgeDelayMs());
     if (!hasBacklog
         || progress.isInOutage()
         || lane.getLeader() == outbox.getSelf()
@@ -187,12 +196,13 @@ final class StreamRouter {
       return;
     }
 
-    long recentMs = nowMs - 2L * timing.targetDelayMs();
+    long recentMs = nowMs - 2L * load.getTiming().targetDelayMs();
     Backlog previous = backlogsByLane.get(lane.getIndex());
     long firstSeenMs =
         previous == null || previous.lastSeenMs() < recentMs ? nowMs : previous.firstSeenMs();
     backlogsByLane.put(lane.getIndex(), new Backlog(firstSeenMs, nowMs));
-    if (nowMs - firstSeenMs > (long) LASTING_BACKLOG_TARGET_DELAYS * timing.targetDelayMs()) {
+    if (nowMs - firstSeenMs
+        > (long) LASTING_BACKLOG_TARGET_DELAYS * load.getTiming().targetDelayMs()) {
       sender.switchPath(lane, recentMs, random);
     }
   }
@@ -261,9 +271,10 @@ final class StreamRouter {
   /** Moves are spread at random over a target delay, so that each sees the effect of the last. */
   private boolean isMoveDue(PendingStream stream) {
     long minStayMs =
-        (long) timing.targetDelayMs() << Math.min(stream.getMoveCount(), MAX_MOVE_DOUBLING_COUNT);
+        (long) load.getTiming().targetDelayMs()
+            << Math.min(stream.getMoveCount(), MAX_MOVE_DOUBLING_COUNT);
     return progress.limitToRunningMs(stream.getAssignedMs(clock.getNowMs())) > minStayMs
-        && random.nextInt(timing.targetDelayMs()) < timing.laneIntervalMs();
+        && random.nextInt(load.getTiming().targetDelayMs()) < load.getTiming().laneIntervalMs();
   }
 
   private double computeCreditShare(PendingStream stream, long cost) {

@@ -2,6 +2,7 @@ package org.zinnia.tierlog.mempool.flow;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.DoubleSupplier;
 
 /**
  * Bounds the batches that a leader has in one stage, such as awaiting votes. The window is the
@@ -32,6 +33,9 @@ final class DeliveryWindow {
 
   /** The minimum delay is measured after this many horizons without a timely batch. */
   private static final int MAX_LATE_HORIZONS = 3;
+
+  /** The least horizon at the current pace. */
+  private final DoubleSupplier pacedHorizonMs;
 
   private final int minHorizonMs;
   private final int maxUnmeasuredHorizonMs;
@@ -73,7 +77,12 @@ final class DeliveryWindow {
   private record Flight(long height, long cost, long sentMs, long startCost, long startMs) {}
 
   DeliveryWindow(
-      int minHorizonMs, int maxUnmeasuredHorizonMs, int minSampleMs, double initialCostPerMs) {
+      DoubleSupplier pacedHorizonMs,
+      int minHorizonMs,
+      int maxUnmeasuredHorizonMs,
+      int minSampleMs,
+      double initialCostPerMs) {
+    this.pacedHorizonMs = pacedHorizonMs;
     this.minSampleMs = minSampleMs;
     this.maxUnmeasuredHorizonMs = maxUnmeasuredHorizonMs;
     this.minHorizonMs = minHorizonMs;
@@ -92,7 +101,7 @@ final class DeliveryWindow {
 
   /** Returns the window for a rate of at least {@code minCostPerMs}. */
   long getWindow(double minCostPerMs) {
-    return (long) (Math.max(costPerMs, minCostPerMs) * horizonMs);
+    return (long) (Math.max(costPerMs, minCostPerMs) * getHorizonMs());
   }
 
   /** Declares that the next batch has the stage to itself. */
@@ -100,21 +109,10 @@ final class DeliveryWindow {
     state = State.MEASURING;
   }
 
-  void scaleRate(double factor) {
-    costPerMs *= factor;
-  }
-
   /** Returns whether the minimum delay takes so much of the horizon that little is left to grow. */
   boolean isDelayBound() {
     long minDelayMs = Math.min(previousMinDelayMs, currentMinDelayMs);
     return minDelayMs != Long.MAX_VALUE && MIN_DELAY_FACTOR * minDelayMs > horizonMs;
-  }
-
-  /** Returns what the stage would have delivered in its silence beyond {@code usualGapMs}. */
-  long computeStallCost(long usualGapMs, long nowMs) {
-    return flights.isEmpty()
-        ? 0
-        : (long) (costPerMs * Math.clamp(nowMs - deliveredMs - usualGapMs, 0, minHorizonMs));
   }
 
   /** Returns the rate of deliveries since the oldest batch in the stage was sent. */
@@ -157,7 +155,7 @@ final class DeliveryWindow {
 
     double sampleMs = Math.max((double) (nowMs - newest.startMs()), minSampleMs);
     double sample = (deliveredCost - newest.startCost()) / sampleMs;
-    boolean isLate = delayMs > horizonMs && sampleMs > horizonMs;
+    boolean isLate = Math.min((double) delayMs, sampleMs) > getHorizonMs();
     if (isLate) {
       double weight = (nowMs - deliveredMs) / (SMOOTHING_HORIZONS * horizonMs);
       costPerMs += Math.min(weight, MAX_SAMPLE_WEIGHT) * (sample - costPerMs);
@@ -185,6 +183,10 @@ final class DeliveryWindow {
             && costPerMs <= Math.max(timelyCostPerMs / 2, LoadMeter.MIN_COST_PER_MS))) {
       state = flights.isEmpty() ? State.MEASURING : State.DRAINING;
     }
+  }
+
+  private double getHorizonMs() {
+    return Math.max(horizonMs, pacedHorizonMs.getAsDouble());
   }
 
   private void recordDelay(long delayMs, boolean isBacklogged, long nowMs) {

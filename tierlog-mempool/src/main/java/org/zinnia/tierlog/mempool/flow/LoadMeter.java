@@ -28,6 +28,16 @@ public final class LoadMeter {
   /** Covers the small bundles that one client seals until the first of them is in a batch. */
   private static final long MIN_CREDIT = 24 << 10;
 
+  /** Right after an outage, windows and credits are sized for this multiple of the load. */
+  private static final double BACKLOG_FACTOR = 2;
+
+  /** The lanes in use are then those of this multiple, which is about the rate of the drain. */
+  private static final double BACKLOG_LANE_FACTOR = 4;
+
+  // A gap of this many target delays between orders is an outage, and its backlog lasts this many.
+  private static final int OUTAGE_TARGET_DELAYS = 2;
+  private static final int BACKLOG_TARGET_DELAYS = 4;
+
   /** The time constants of the recent and of the usual load, in target delays. */
   private static final int RECENT_TARGET_DELAYS = 2;
 
@@ -88,6 +98,7 @@ public final class LoadMeter {
   private double windowShare;
   private long congestionEndMs = Long.MIN_VALUE;
   private long overloadEndMs = Long.MIN_VALUE;
+  private long backlogEndMs = Long.MIN_VALUE;
   private long lastBlockMs;
   private long lastTimestampMs;
 
@@ -163,6 +174,10 @@ public final class LoadMeter {
     // A replica that lags by a few blocks commits them in one burst.
     long gapMs =
         isCurrent ? Math.max(clock.getNowMs() - lastBlockMs, timestampGapMs / 2) : timestampGapMs;
+    if (lastTimestampMs > 0
+        && timestampGapMs > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs()) {
+      backlogEndMs = clock.getNowMs() + (long) BACKLOG_TARGET_DELAYS * timing.targetDelayMs();
+    }
     lastBlockMs = clock.getNowMs();
     lastTimestampMs = timestampMs;
 
@@ -197,9 +212,24 @@ public final class LoadMeter {
     }
   }
 
+  /** Returns the epoch's times at the current pace. */
+  public Timing getTiming() {
+    return clock.applyPace(timing);
+  }
+
   /** Returns how many lanes the load needs. The others are idle spares, which take any bundle. */
   public int getActiveLaneCount() {
-    return activeLaneCount;
+    return clock.getNowMs() < backlogEndMs
+        ? computeLaneCount(BACKLOG_LANE_FACTOR * peakRate)
+        : activeLaneCount;
+  }
+
+  /**
+   * Returns by how much to raise the assumed load, since every member is known to have a backlog.
+   * Once the pace shows that the hardware is the limit, more data in flight would only queue.
+   */
+  double getBacklogFactor() {
+    return clock.getNowMs() < backlogEndMs && clock.getPaceMs() == 0 ? BACKLOG_FACTOR : 1;
   }
 
   /** Returns the cost per millisecond that the lane is known or assumed to carry. */
@@ -260,11 +290,15 @@ public final class LoadMeter {
    * share of all lanes' windows.
    */
   public long getGuaranteedCredit(int member, int usedLaneCount) {
-    double share = Math.max(getRecentShare(member) / usedLaneCount, 0.5 / memberCount);
+
+    double share =
+        Math.max(
+            getBacklogFactor() * getRecentShare(member) / Math.min(usedLaneCount, activeLaneCount),
+            0.5 / memberCount);
     // A fault lowers the recent rate just when its backlog needs credit.
     double rate =
         Math.max(getMeanLaneRate() * recentLaneCosts.length, isOverloaded() ? 0 : peakRate);
-    return Math.max(MIN_CREDIT, (long) (share * rate * timing.creditWindowMs()));
+    return Math.max(MIN_CREDIT, (long) (share * rate * getCreditWindowMs()));
   }
 
   /** Returns the cost per millisecond that {@code member} can expect of a full lane. */
@@ -306,6 +340,11 @@ public final class LoadMeter {
   /** Returns the same from the recent peak, which the start of a fault has not lowered. */
   double getPeakLaneLoad(int lane) {
     return Math.max(getLaneLoad(lane), peakRate / activeLaneCount);
+  }
+
+  /** Credit returns after a round trip and an interval, which both grow by the pace. */
+  int getCreditWindowMs() {
+    return timing.creditWindowMs() + 2 * clock.getPaceMs();
   }
 
   double getMeanLaneRate() {

@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.mempool.flow;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.zinnia.tierlog.core.budget.Cost;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Timing;
@@ -60,9 +58,8 @@ public final class Pacer {
   /** The order rate rises only once in an order delay, so pace and credit run ahead of it. */
   private static final double ORDER_GROWTH_FACTOR = 2.0;
 
-  // A commit that takes this share of the lane timeout lowers the vote rate by this factor.
-  private static final double LATE_COMMIT_TIMEOUT_SHARE = 0.85;
-  private static final double LATE_COMMIT_RATE_FACTOR = 0.8;
+  /** A queue raises the pace, so the order window follows it only once it would hold fewer. */
+  private static final int MIN_ORDER_WINDOW_INTERVALS = 5;
 
   /** Each batch costs a round of messages, so a leader waits for this part of a window. */
   private static final int MIN_ROOM_DIVISOR = 4;
@@ -79,9 +76,10 @@ public final class Pacer {
   private static final double LARGE_BATCH_ORDER_FACTOR = 1.25;
 
   /**
-   * The lane interval for which {@link Cost#computeRoundCost} holds. Packed replicas are late
-   * because of the fixed cost of rounds, which smaller batches do not lower. Their least windows
-   * therefore grow with their interval, or each late round would lower the throughput further.
+   * The lane interval for which {@link Cost#computeRoundCost} holds. A longer one means that rounds
+   * are late because of their fixed cost, which smaller batches do not lower. The least windows
+   * therefore grow with the configured interval. They ignore the pace, which a full link raises
+   * too.
    */
   private static final int ROUND_COST_INTERVAL_MS = 50;
 
@@ -93,17 +91,17 @@ public final class Pacer {
   private final LoadMeter load;
   private final int lane;
   private final Timing timing;
-  private final boolean isPacked;
   private final long roundCost;
+  private final long minCreditPool;
   private final boolean isCommitteeLarge;
   private final long maxOrderWindow;
   private final DeliveryWindow votes;
   private final DeliveryWindow order;
-  private final NavigableMap<Long, Long> proposalTimesMs = new TreeMap<>();
+
   private double reserveShare;
   private double loadBeforeBacklog;
   private boolean isBacklogged;
-  private long minVoteWindow;
+
   private boolean isLogEmpty;
   private long firstProposalMs = Long.MAX_VALUE;
   private long nextDemandBatchMs = Long.MIN_VALUE;
@@ -123,21 +121,25 @@ public final class Pacer {
     this.lane = lane;
     this.loadBeforeBacklog = peakLoad;
     this.timing = Timing.derive(parameters);
-    this.isPacked = Parameters.isPackedInterval(timing.laneIntervalMs());
     this.roundCost =
         Cost.computeRoundCost(committeeSize)
-            * (isPacked ? timing.laneIntervalMs() / ROUND_COST_INTERVAL_MS : 1);
+            * Math.max(1, timing.laneIntervalMs() / ROUND_COST_INTERVAL_MS);
+    this.minCreditPool =
+        MIN_ORDER_VOTE_WINDOWS * (roundCost - Cost.computeRoundCost(committeeSize));
+
     this.isCommitteeLarge = committeeSize >= LARGE_COMMITTEE_SIZE;
-    this.minVoteWindow = roundCost;
+
     this.maxOrderWindow = parameters.laneWindowBytes();
     this.votes =
         new DeliveryWindow(
+            () -> MAX_BATCH_INTERVALS * load.getTiming().laneIntervalMs(),
             timing.voteWindowMs(),
             timing.voteWindowMs() * 5 / 4,
             timing.laneIntervalMs(),
             Math.max(LoadMeter.MIN_COST_PER_MS, initialRate));
     this.order =
         new DeliveryWindow(
+            () -> MIN_ORDER_WINDOW_INTERVALS * load.getTiming().laneIntervalMs(),
             timing.orderWindowMs(),
             timing.targetDelayMs() * 4 / 3,
             timing.orderWindowMs() / 4,
@@ -163,21 +165,19 @@ public final class Pacer {
 
   private long computeBatchLimit(long unorderedCost, int orderWindowFactor, long nowMs) {
     double reserveRate = reserveShare * loadBeforeBacklog;
-    long voteWindow = Math.max(minVoteWindow, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
+    int intervalMs = load.getTiming().laneIntervalMs();
 
+    long voteWindow = Math.max(roundCost, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
+
+    double minOrderRate =
+        Math.max(
+            getAssumedOrderRate(),
+            usesLargeBatches() ? LARGE_BATCH_ORDER_FACTOR * order.getCostPerMs() : 0);
     long orderWindow =
         Math.min(
             maxOrderWindow,
             orderWindowFactor
-                * Math.max(
-                    MIN_ORDER_VOTE_WINDOWS * minVoteWindow,
-                    Math.max(
-                        order.getWindow(getAssumedOrderRate()),
-                        order.getWindow(
-                                usesLargeBatches()
-                                    ? LARGE_BATCH_ORDER_FACTOR * order.getCostPerMs()
-                                    : 0)
-                            + order.computeStallCost(timing.roundTripMs(), nowMs))));
+                * Math.max(MIN_ORDER_VOTE_WINDOWS * roundCost, order.getWindow(minOrderRate)));
     long voteRoom = voteWindow - votes.getInFlightCost();
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
@@ -188,25 +188,26 @@ public final class Pacer {
     }
     if (usesLargeBatches()) {
       long minRoom = Math.min(voteWindow * 2 / 5, orderWindow / MIN_ORDER_WINDOW_BATCHES);
-      return room < minRoom ? 0 : Math.min(room, Math.max(minVoteWindow, voteWindow / 2));
+      return room < minRoom ? 0 : Math.min(room, Math.max(roundCost, voteWindow / 2));
     }
     // A leader that is short of CPU asks less often than once in an interval.
     double pacedMs =
         Math.clamp(
             (double) Math.max(0, nowMs - backlogUpdatedMs),
-            timing.laneIntervalMs(),
-            MAX_BATCH_INTERVALS * timing.laneIntervalMs());
+            intervalMs,
+            MAX_BATCH_INTERVALS * intervalMs);
     long pacedCost =
         (long)
             (PACING_GAIN * pacedMs * Math.max(getCostPerMs(), VOTE_RESERVE_FACTOR * reserveRate));
-    return Math.min(Math.max(minVoteWindow, pacedCost), room);
+    return Math.min(Math.max(roundCost, pacedCost), room);
   }
 
   /** Returns the credit that the leader may grant in all: what it delivers in a credit window. */
   public long getCreditPool() {
-    long minPool = isPacked ? MIN_ORDER_VOTE_WINDOWS * minVoteWindow : 0;
+
     return Math.min(
-        maxOrderWindow, Math.max(minPool, (long) (getCostPerMs() * timing.creditWindowMs())));
+        maxOrderWindow,
+        Math.max(minCreditPool, (long) (getCostPerMs() * load.getCreditWindowMs())));
   }
 
   /** Returns whether the leader has had a backlog within the last target delay. */
@@ -249,7 +250,6 @@ public final class Pacer {
     votes.onSent(height, cost - chunkedBytes, nowMs);
     order.onSent(height, cost, nowMs);
 
-    proposalTimesMs.put(height, nowMs);
     nextDemandBatchMs = nowMs + timing.laneTimeoutMs() / DEMAND_INTERVAL_DIVISOR;
     firstProposalMs = Math.min(firstProposalMs, nowMs);
     isLogEmpty &= nowMs - firstProposalMs < (long) EMPTY_LOG_TARGET_DELAYS * timing.targetDelayMs();
@@ -260,27 +260,19 @@ public final class Pacer {
     votes.onDelivered(height, minRate, isThrottling(nowMs), nowMs);
   }
 
-  /** Validators time a batch until its commit, so a slow second round lowers the vote rate too. */
-  public void onCommitted(long height, long nowMs) {
-    Long proposedMs = proposalTimesMs.get(height);
-    proposalTimesMs.headMap(height, true).clear();
-    if (proposedMs != null
-        && nowMs - proposedMs > LATE_COMMIT_TIMEOUT_SHARE * timing.laneTimeoutMs()) {
-      proposalTimesMs.clear();
-      votes.scaleRate(LATE_COMMIT_RATE_FACTOR);
-      minVoteWindow = Math.max(roundCost / 4, (long) (LATE_COMMIT_RATE_FACTOR * minVoteWindow));
-    }
-  }
-
   /** No lane is held below the mean, or those with short delays would displace the others. */
   public void onOrdered(long height, long nowMs) {
     order.onDelivered(height, load.getMeanLaneRate(), isThrottling(nowMs), nowMs);
   }
 
-  /** The order window keeps its whole reserve at first, or it could not clear a fault's backlog. */
+  /**
+   * The order window keeps its whole reserve at first, or it could not clear a fault's backlog.
+   * After an outage it also follows the votes, which show the hardware's rate rounds earlier.
+   */
   private double getAssumedOrderRate() {
+    double reserveRate = ORDER_RESERVE_FACTOR * Math.min(2 * reserveShare, 1) * loadBeforeBacklog;
     return Math.max(
-        ORDER_RESERVE_FACTOR * Math.min(2 * reserveShare, 1) * loadBeforeBacklog,
+        Math.clamp(votes.getCostPerMs(), reserveRate, load.getBacklogFactor() * reserveRate),
         isLogEmpty ? EMPTY_LOG_ORDER_COST_PER_MS : 0);
   }
 

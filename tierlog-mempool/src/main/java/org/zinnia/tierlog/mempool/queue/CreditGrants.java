@@ -7,7 +7,6 @@ import org.zinnia.tierlog.core.message.MempoolMessage;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
  * A lane leader's division of its credit pool among the members that ask for more than their
@@ -22,7 +21,7 @@ final class CreditGrants {
   private final Outbox outbox;
   private final EngineId engine;
   private final LoadMeter load;
-  private final int lifetimeMs;
+
   private final Map<Integer, Request> requestsByMember = new HashMap<>();
 
   private static final class Request {
@@ -36,12 +35,11 @@ final class CreditGrants {
     long peakCost;
   }
 
-  CreditGrants(StepClock clock, Outbox outbox, EngineId engine, LoadMeter load, Timing timing) {
+  CreditGrants(StepClock clock, Outbox outbox, EngineId engine, LoadMeter load) {
     this.clock = clock;
     this.outbox = outbox;
     this.engine = engine;
     this.load = load;
-    this.lifetimeMs = timing.grantLifetimeMs();
   }
 
   /** Returns the highest credit under which the member's bundles may be arriving. */
@@ -49,7 +47,8 @@ final class CreditGrants {
     Request request = requestsByMember.get(member);
     return Math.max(
         load.getGuaranteedCredit(member, 1),
-        request == null || clock.getNowMs() - request.grantedMs > 2L * lifetimeMs
+        request == null
+                || clock.getNowMs() - request.grantedMs > 2L * load.getTiming().grantLifetimeMs()
             ? 0
             : request.peakCost);
   }
@@ -82,7 +81,7 @@ final class CreditGrants {
   /** Grants {@code member} its weighted part of {@code poolCost}, as far as that is not granted. */
   void onRequest(int entryReplica, int member, long poolCost, boolean isThrottled) {
     long nowMs = clock.getNowMs();
-
+    int lifetimeMs = load.getTiming().grantLifetimeMs();
     Request request = requestsByMember.computeIfAbsent(member, _ -> new Request());
     request.requestedMs = nowMs;
 

@@ -29,7 +29,6 @@ final class InclusionDeadline {
 
   private final StepClock clock;
   private final Outbox outbox;
-  private final Timing timing;
   private final Lane lane;
   private final LoadMeter load;
   private final StreamCounters counters;
@@ -49,21 +48,15 @@ final class InclusionDeadline {
   private record Escalation(VerifiedBundle bundle, double dueMs) {}
 
   InclusionDeadline(
-      StepClock clock,
-      Outbox outbox,
-      Timing timing,
-      Lane lane,
-      LoadMeter load,
-      StreamCounters counters) {
+      StepClock clock, Outbox outbox, Lane lane, LoadMeter load, StreamCounters counters) {
     this.clock = clock;
     this.outbox = outbox;
-    this.timing = timing;
 
     this.lane = lane;
     this.load = load;
     this.counters = counters;
     this.nextCheck = new Deadline(clock);
-    this.serviceClock = new ServiceClock(clock, timing, lane, load);
+    this.serviceClock = new ServiceClock(clock, lane, load);
     this.demandStart = serviceClock.advanceClock();
   }
 
@@ -89,7 +82,7 @@ final class InclusionDeadline {
 
   /** Demands the next bundle from {@code leader}, and returns whether the leader is overdue. */
   boolean pollDemand(int leader) {
-    if (escalations.isEmpty() || !nextCheck.restartIfExpired(timing.laneIntervalMs())) {
+    if (escalations.isEmpty() || !nextCheck.restartIfExpired(load.getTiming().laneIntervalMs())) {
       return isOverdue;
     }
     BatchedSequences committed = readBranch(lane.findCommittedTip());
@@ -112,7 +105,7 @@ final class InclusionDeadline {
     } else {
       double lateMs = serviceClock.measureElapsedMs(demandStart) - computeDeadlineMs(earliest);
       isOverdue =
-          lateMs > COMMIT_TIMEOUTS * timing.laneTimeoutMs()
+          lateMs > COMMIT_TIMEOUTS * load.getTiming().laneTimeoutMs()
               || (lateMs > 0
                   && !readBranch(lane.getChain().getNewest()).isObsolete(earliest.getHeader()));
     }
@@ -127,8 +120,8 @@ final class InclusionDeadline {
             / BundleQueue.VALIDATOR_SHARE;
     return Timing.computeChunkingMs(bundle.getByteCount())
         + Math.max(
-            timing.laneTimeoutMs(),
-            timing.minHedgeDelayMs() + precedingCost / load.getLaneRate(lane.getIndex()));
+            load.getTiming().laneTimeoutMs(),
+            load.getTiming().minHedgeDelayMs() + precedingCost / load.getLaneRate(lane.getIndex()));
   }
 
   private boolean isOrderable(Escalation escalation) {

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.mempool.queue;
 
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
  * A validator's evidence that its leader keeps a backlog while the log runs far below what it has
@@ -13,7 +12,6 @@ final class LastingBacklog {
   private static final int MAX_TARGET_DELAYS = 32;
 
   private final StepClock clock;
-  private final Timing timing;
   private final LoadMeter load;
   private final int lane;
 
@@ -29,9 +27,8 @@ final class LastingBacklog {
   private long firstLateMs;
   private long lastLateMs = Long.MIN_VALUE / 2;
 
-  LastingBacklog(StepClock clock, Timing timing, LoadMeter load, int lane, long rotationMs) {
+  LastingBacklog(StepClock clock, LoadMeter load, int lane, long rotationMs) {
     this.clock = clock;
-    this.timing = timing;
     this.load = load;
     this.lane = lane;
     this.rotationMs = rotationMs;
@@ -49,7 +46,7 @@ final class LastingBacklog {
    */
   boolean pollBacklog(boolean isWatchedBundleLate) {
     long nowMs = clock.getNowMs();
-    long elapsedMs = Math.min(nowMs - polledMs, timing.laneTimeoutMs());
+    long elapsedMs = Math.min(nowMs - polledMs, load.getTiming().laneTimeoutMs());
     polledMs = nowMs;
     if (!load.isBelowSustainedRate(lane)) {
       reset();
@@ -62,6 +59,6 @@ final class LastingBacklog {
       lastLateMs = nowMs;
     }
     long lastingMs = Math.max(noticeMs, isWatchedBundleLate ? nowMs - firstLateMs : 0);
-    return lastingMs > (long) MAX_TARGET_DELAYS * timing.targetDelayMs();
+    return lastingMs > (long) MAX_TARGET_DELAYS * load.getTiming().targetDelayMs();
   }
 }

@@ -73,9 +73,8 @@ public final class Mempool {
     this.sequences = new BatchedSequences(counters);
     this.budget = new ExecutionBudget(clock, epoch.getTiming(), lane, allLanes, backlog, counters);
     this.queue = new BundleQueue(sequences, load, budget, committee.getSize());
-    this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load, epoch.getTiming());
-    this.inclusionDeadline =
-        new InclusionDeadline(clock, outbox, epoch.getTiming(), lane, load, counters);
+    this.grants = new CreditGrants(clock, outbox, committee.getEngine(), load);
+    this.inclusionDeadline = new InclusionDeadline(clock, outbox, lane, load, counters);
     this.throughputWatch = new ThroughputWatch(clock, epoch, lane, load, counters);
     this.nextGapExpiry = new Deadline(clock);
     this.nextOverloadNotice = new Deadline(clock);
@@ -160,7 +159,6 @@ public final class Mempool {
     inclusionDeadline.onCommitted(batch);
     throughputWatch.onCommitted(
         Cost.computeBatchCost(batch.proposal().getBatch(), batch.bundles().size()));
-    pacer.onCommitted(batch.getRef().height(), clock.getNowMs());
   }
 
   /** Returns whether the leader has missed the inclusion deadline of a bundle, or is too slow. */
@@ -204,14 +202,14 @@ public final class Mempool {
     budget.onOrdered();
     pacer.onOrdered(tip.height(), clock.getNowMs());
     if (pacer.isOverloaded(clock.getNowMs())
-        && nextOverloadNotice.restartIfExpired(epoch.getTiming().targetDelayMs())) {
+        && nextOverloadNotice.restartIfExpired(load.getTiming().targetDelayMs())) {
       ValidatorSet committee = lane.getCommittee();
       outbox.multicast(
           committee.getMembers(),
           new CreditGrant(committee.getEngine(), CreditGrant.ANY_MEMBER, 0, true));
     }
     if (nextGapExpiry.restartIfExpired(
-        (long) GAP_TARGET_DELAYS * epoch.getTiming().targetDelayMs())) {
+        (long) GAP_TARGET_DELAYS * load.getTiming().targetDelayMs())) {
       sequences.removeOrdered();
       queue.expireBlockedStreams();
     }

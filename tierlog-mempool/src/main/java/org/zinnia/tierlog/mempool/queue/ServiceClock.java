@@ -4,7 +4,6 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.Limits;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /** The time in which, as far as a validator can tell, its leader was able to propose bundles. */
 final class ServiceClock {
@@ -18,7 +17,6 @@ final class ServiceClock {
   private static final long MAX_EXCUSED_CHUNK_BYTES = 2L * Limits.MAX_BUNDLE_BYTES;
 
   private final StepClock clock;
-  private final Timing timing;
   private final Lane lane;
   private final LoadMeter load;
   private double serviceMs;
@@ -28,9 +26,8 @@ final class ServiceClock {
   /** A reading of the clock. */
   record Mark(double serviceMs, long chunkByteCount) {}
 
-  ServiceClock(StepClock clock, Timing timing, Lane lane, LoadMeter load) {
+  ServiceClock(StepClock clock, Lane lane, LoadMeter load) {
     this.clock = clock;
-    this.timing = timing;
     this.lane = lane;
     this.load = load;
   }
@@ -48,8 +45,10 @@ final class ServiceClock {
     serviceMs +=
         lane.getCommittedCost() < FULL_WINDOW_SHARE * load.getLaneWindow(lane.getIndex())
             ? Math.min(
-                clock.getNowMs() - advancedMs, timing.laneIntervalMs() + timing.roundTripMs())
-            : Math.min(timing.roundTripMs(), committedCost / load.getLaneRate(lane.getIndex()));
+                clock.getNowMs() - advancedMs,
+                load.getTiming().laneIntervalMs() + load.getTiming().roundTripMs())
+            : Math.min(
+                load.getTiming().roundTripMs(), committedCost / load.getLaneRate(lane.getIndex()));
     advancedMs = clock.getNowMs();
     committedCost = 0;
     return new Mark(serviceMs, lane.getChunkByteCount());

@@ -29,7 +29,6 @@ final class ThroughputWatch {
   static final long MAX_WATCHED_COST = 4 << 20;
 
   private final StepClock clock;
-  private final Timing timing;
   private final Lane lane;
   private final LoadMeter load;
   private final StreamCounters counters;
@@ -74,16 +73,15 @@ final class ThroughputWatch {
   ThroughputWatch(
       StepClock clock, Epoch epoch, Lane lane, LoadMeter load, StreamCounters counters) {
     this.clock = clock;
-    this.timing = epoch.getTiming();
     this.lane = lane;
     this.load = load;
     this.counters = counters;
-    this.serviceClock = new ServiceClock(clock, timing, lane, load);
+    this.serviceClock = new ServiceClock(clock, lane, load);
     this.maxMemberCost = MAX_WATCHED_COST / epoch.getValidators().getSize();
     this.nextCheck = new Deadline(clock);
     this.verdictExpiry = new Deadline(clock);
-    this.rotationMs = (long) lane.getCommittee().getSize() * timing.grantLifetimeMs();
-    this.lastingBacklog = new LastingBacklog(clock, timing, load, lane.getIndex(), rotationMs);
+    this.rotationMs = (long) lane.getCommittee().getSize() * load.getTiming().grantLifetimeMs();
+    this.lastingBacklog = new LastingBacklog(clock, load, lane.getIndex(), rotationMs);
     this.sequences = new BatchedSequences(counters);
   }
 
@@ -148,7 +146,7 @@ final class ThroughputWatch {
   boolean pollSlowness(@Nullable VerifiedBundle demand) {
     boolean isOldestLate = false;
     boolean hasWork = !bundles.isEmpty() || (lane.isCommitOverdue() && !batchedBundles.isEmpty());
-    if (hasWork && nextCheck.restartIfExpired(timing.laneIntervalMs())) {
+    if (hasWork && nextCheck.restartIfExpired(load.getTiming().laneIntervalMs())) {
       removeBatchedBundles();
       if (demand != null && !sequences.isObsolete(demand.getHeader())) {
         queueingFactor = 2;
@@ -166,21 +164,22 @@ final class ThroughputWatch {
 
   /** Returns whether this validator's flow, or the whole lane, is behind its rate. */
   private boolean checkOldestBundle(WatchedBundle oldest) {
-    long elapsedMs = Math.min(clock.getNowMs() - checkedMs, timing.roundTripMs());
+    long elapsedMs = Math.min(clock.getNowMs() - checkedMs, load.getTiming().roundTripMs());
     checkedMs = clock.getNowMs();
-    double minWindow = load.getMinBackloggedRate() * timing.orderWindowMs();
+    double minWindow = load.getMinBackloggedRate() * load.getTiming().orderWindowMs();
     boolean hasBacklogAndRoom =
-        clock.getNowMs() - oldest.sentMs() > timing.minHedgeDelayMs()
+        clock.getNowMs() - oldest.sentMs() > load.getTiming().minHedgeDelayMs()
             && lane.getCommittedCost() < ServiceClock.FULL_WINDOW_SHARE * minWindow;
     lagMs = Math.max(0, lagMs + (hasBacklogAndRoom ? elapsedMs : -elapsedMs));
     double waitedMs = serviceClock.measureElapsedMs(oldest.start());
-    return (lagMs > timing.targetDelayMs() && waitedMs > timing.minHedgeDelayMs())
-        || waitedMs > queueingFactor * oldest.queueingMs() + timing.targetDelayMs();
+    return (lagMs > load.getTiming().targetDelayMs()
+            && waitedMs > load.getTiming().minHedgeDelayMs())
+        || waitedMs > queueingFactor * oldest.queueingMs() + load.getTiming().targetDelayMs();
   }
 
   private boolean isLate(WatchedBundle bundle) {
     return clock.getNowMs() - bundle.sentMs()
-        > timing.minHedgeDelayMs() + Timing.computeChunkingMs((int) bundle.cost());
+        > load.getTiming().minHedgeDelayMs() + Timing.computeChunkingMs((int) bundle.cost());
   }
 
   private void removeBatchedBundles() {

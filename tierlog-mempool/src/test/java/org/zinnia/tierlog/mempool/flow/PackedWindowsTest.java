@@ -45,7 +45,7 @@ class PackedWindowsTest {
       queuedCost += OFFERED_COST_PER_MS * STEP_MS / speedup;
       maxQueuedCost = Math.max(maxQueuedCost, queuedCost);
       pacer.onCertified(nowMs - voteDelayMs / speedup, nowMs);
-      pacer.onCommitted(nowMs - 2L * voteDelayMs / speedup, nowMs);
+
       while (!unordered.isEmpty()
           && unordered.getFirst().proposedMs() <= nowMs - orderDelayMs / speedup) {
         Batch batch = unordered.removeFirst();

@@ -30,8 +30,7 @@ class CreditGrantsTest {
           fixture.clock,
           fixture.outbox,
           new EngineId(0, 0),
-          new LoadMeter(fixture.clock, timing, MEMBER_COUNT, 1),
-          timing);
+          new LoadMeter(fixture.clock, timing, MEMBER_COUNT, 1));
 
   @Test
   void aLoneMemberGetsThePoolAndYieldsHalfToASecondOne() {

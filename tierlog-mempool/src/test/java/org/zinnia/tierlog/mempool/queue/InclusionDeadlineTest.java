@@ -30,7 +30,6 @@ class InclusionDeadlineTest {
       new InclusionDeadline(
           fixture.clock,
           fixture.outbox,
-          timing,
           lane,
           new LoadMeter(fixture.clock, timing, 4, 1),
           fixture.counters);

@@ -214,6 +214,10 @@ final class ReplicaMetrics {
         "Streams whose late bundles this replica has sent again.",
         status -> status.load().hedgeCount());
     addStatusMetric(
+        "pace_milliseconds",
+        "By how much peers answer later than usual. Every interval and timeout grows with it.",
+        status -> status.load().paceMs());
+    addStatusMetric(
         "unsaved_seconds",
         "The longest time for which a member has had admitted instructions here, and none ordered.",
         status -> status.isActive() ? status.load().unsavedMs() / 1000 : 0);

@@ -272,7 +272,7 @@ final class ApiFixture implements ReplicaHandle, AutoCloseable {
         List.of(),
         LogCondition.NORMAL,
         false,
-        new LoadState(4096, 1, 0, 0, false),
+        new LoadState(4096, 1, 0, 0, false, 0),
         Checkpoint.GENESIS,
         0,
         0,
