@@ -50,3 +50,25 @@ This misses 900 s. Of the CPU time, `lab` takes 510 to 550 s, the two guides abo
 
 A fifth of the two cores is still unused. Running the simulations at low priority beside the modules that follow `lab` would use it, but Maven
 finishes a module's tests before it starts a dependent module. That was not tried.
+
+## One queue of jobs, on 32 cores
+
+By release 0.5.0 `.ci/run` took 42 to 47 minutes, and kept about four cores busy. Maven tests a module before it compiles the next, twelve modules lie in series, and three of them used one thread.
+
+| Option | Verdict |
+|---|---|
+| More Surefire forks in each module | No. The time would still be the sum of each module's longest class, about 18 minutes by estimate |
+| One module that runs every other's test jar | No. Tests rely on their module's directory and class path |
+| **Maven only compiles; `tests/run` starts JUnit's console launcher** | **Taken.** The time is that of the longest job |
+
+Real-time classes get a JVM each, so that one's collector pauses no other's replicas. The simulations share one, since compiling them takes nearly half of their CPU time: 95 of 196 s in three classes.
+A profile of those showed no hot spot above 5%.
+
+- All test clusters listened on 127.0.0.2, and chose ports by binding and closing them. That races between JVMs, so each now draws its own loopback address.
+- Four classes of `cli` run their methods concurrently. `RetentionCommandsTest` fell from 469 to 189 s, and `GovernanceCommandsTest` from 331 to 118 s.
+- The simulations' heap grew to 28 GiB, and now has a limit.
+- The tests take 128 CPU minutes, of which the simulations have 34 and the guides 24. The first run took 14 minutes beside other work, at a load average of over 100. No real-time test failed for that.
+- The longest job is `ReleasedUpgradeTest`, at about 9 minutes. It builds four releases, and upgrades through each.
+
+**The simulations at the latest version.** Eight of 766 cases failed when they left version 4. Six expected a jar to execute the ledger's bundles, and one a second recovery plan; version 5 had changed both on purpose.
+The eighth was [bug 1600](bugs/bug-1600-second-round-delays-horizon.md). All 25 planted bugs were still caught.
