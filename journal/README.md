@@ -22,6 +22,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Observers and standby sites](observers.md)
 - [Deleting history](retention.md)
 - [A member's own feed](member-feeds.md)
+- [The directory of agents](agent-directory.md)
 - [The redesign on many machines](many-machines.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The reproduction scripts on 0.5.0](reproductions-of-050.md)

@@ -24,7 +24,7 @@ stop_processes() {
 start_gateway() {
   local instance=$1 port=${PORTS[$1]}
   ./tierlog gateway --lab "$LAB" --member 0 --instance "$instance" \
-    --data "$WORK_DIRECTORY/gateway-$instance" --participants examples/iso20022/participants.json \
+    --data "$WORK_DIRECTORY/gateway-$instance" \
     --http "127.0.0.1:$port" --grpc "127.0.0.1:$((port + 1))" &
   curl -fs --retry 120 --retry-delay 1 --retry-all-errors "127.0.0.1:$port/v1/status" >&2
 }
@@ -43,7 +43,7 @@ print_event() {
   echo "$((($(date +%s%N) - start_ns) / 1000000)) ms: $*"
 }
 
-./tierlog lab up --dir "$LAB" --members 4 --cores-per-replica 2 \
+./tierlog lab up --dir "$LAB" --members 4 --app-setting default_currency=EUR --cores-per-replica 2 \
   --network networks/continental.json >&2
 trap stop_processes EXIT
 "$JAVA" --enable-native-access=ALL-UNNAMED -cp 'tierlog-cli/target/lib/*' \

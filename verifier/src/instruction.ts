@@ -7,6 +7,9 @@ const FIRST_LEG_OFFSET = 12;
 const LEG_BYTES = 27;
 const MAX_LEG_COUNT = 64;
 const MAX_MEMBER_COUNT = 1000;
+const AGENTS_OFFSET = 8 + LEG_BYTES;
+/** Printable ASCII without lower case, `;`, `=`, `@`, outer spaces or the `XXX` of a head office. */
+const AGENT_NAME = /^(?! |.* $|[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}XXX$)[ -:<>?A-`{-~]{1,63}$/;
 
 /** Accounts are `member:index`. A funding has no payer, and a defunding no payee. */
 export interface Leg {
@@ -19,13 +22,28 @@ export interface Leg {
 }
 
 export interface Instruction {
-  kind: "transfer" | "open" | "close" | "fund" | "defund" | "linked" | "reserve" | "post" | "void";
+  kind:
+    | "transfer"
+    | "open"
+    | "close"
+    | "fund"
+    | "defund"
+    | "linked"
+    | "reserve"
+    | "post"
+    | "void"
+    | "assign_agent"
+    | "choose_agent_account";
   legs: Leg[];
-  /** The account that is opened or closed. */
+  /** The account that is opened, closed or chosen. */
   account?: string;
-  /** That of an opened account. */
+  /** That of an opened or chosen account. */
   currency?: string;
   reservationId?: bigint;
+  /** The paying and the receiving agent of a transfer that names them, or the one that is changed. */
+  agents?: string[];
+  /** The member to which an agent is assigned. Absent if the assignment ends. */
+  member?: number;
 }
 
 function readAccount(bytes: Buffer, offset: number): string {
@@ -57,15 +75,65 @@ const readMoney = (bytes: Buffer, offset: number) => ({
   currency: readCurrency(bytes, offset + 8),
 });
 
+const readLeg = (bytes: Buffer): Leg => ({
+  payer: readAccount(bytes, 0),
+  payee: readAccount(bytes, 8),
+  ...readMoney(bytes, 16),
+});
+
+/** Returns an agent's name, and the bytes after it. */
+function readName(bytes: Buffer, isOptional = false): [string, Buffer] {
+  const length = bytes.readUInt32BE();
+  const name = bytes.toString("latin1", 4, 4 + length);
+  if (name.length !== length || !(AGENT_NAME.test(name) || (isOptional && length === 0))) {
+    throw new RangeError("expected the name of an agent");
+  }
+  return [name, bytes.subarray(4 + length)];
+}
+
+/** Like `readName`, for a name that its alias follows. */
+function readAgent(bytes: Buffer): [string, Buffer] {
+  const [name, alias] = readName(bytes);
+  return [name, readName(alias, true)[1]];
+}
+
+function parseAgentPayment(fields: Buffer): Instruction {
+  const [payer, remainder] = readAgent(fields.subarray(AGENTS_OFFSET));
+  return {
+    kind: "transfer",
+    legs: [readLeg(fields.subarray(8))],
+    agents: [payer, readAgent(remainder)[0]],
+  };
+}
+
+function parseAssignment(fields: Buffer): Instruction {
+  const [agent, remainder] = readName(fields);
+  const member = remainder.readInt32BE();
+  if (member < -1 || member >= MAX_MEMBER_COUNT) {
+    throw new RangeError(`member is ${member}, expected -1 to ${MAX_MEMBER_COUNT - 1}`);
+  }
+  return { kind: "assign_agent", legs: [], agents: [agent], ...(member >= 0 && { member }) };
+}
+
+function parseChoice(fields: Buffer): Instruction {
+  const [agent, remainder] = readName(fields);
+  return {
+    kind: "choose_agent_account",
+    legs: [],
+    agents: [agent],
+    account: readAccount(remainder, 0),
+    currency: readCurrency(remainder, 8),
+  };
+}
+
 function readLegs(fields: Buffer): Leg[] {
   const length = fields.readInt32BE(FIRST_LEG_OFFSET - 4);
   if (length < 1 || length > MAX_LEG_COUNT) {
     throw new RangeError(`leg count is ${length}, expected 1 to ${MAX_LEG_COUNT}`);
   }
-  return Array.from({ length }, (_, index) => {
-    const leg = fields.subarray(FIRST_LEG_OFFSET + index * LEG_BYTES);
-    return { payer: readAccount(leg, 0), payee: readAccount(leg, 8), ...readMoney(leg, 16) };
-  });
+  return Array.from({ length }, (_, index) =>
+    readLeg(fields.subarray(FIRST_LEG_OFFSET + index * LEG_BYTES)),
+  );
 }
 
 /** Indexed by kind. Each throws a RangeError if the fields are malformed. */
@@ -89,6 +157,9 @@ const PARSERS: ((fields: Buffer) => Instruction)[] = [
   (fields) => ({ kind: "reserve", legs: readLegs(fields) }),
   (fields) => ({ kind: "post", legs: readLegs(fields), reservationId: fields.readBigInt64BE(0) }),
   (fields) => ({ kind: "void", legs: [], reservationId: fields.readBigInt64BE(0) }),
+  parseAgentPayment,
+  parseAssignment,
+  parseChoice,
 ];
 
 function parseLedgerInstruction(bytes: Buffer): Instruction | undefined {
@@ -135,7 +206,17 @@ export function describeInstruction(bytes: Buffer): string {
   if (instruction === undefined) {
     return "not a transfer";
   }
-  const { kind, legs, account, currency, reservationId } = instruction;
+  const { kind, legs, account, currency, reservationId, agents, member } = instruction;
+  if (agents !== undefined) {
+    const subject = joinPresent(
+      " ",
+      kind === "transfer" ? "agent_payment" : kind,
+      agents.join(" to "),
+      member === undefined ? undefined : `to member ${member}`,
+      account && `${account} in ${currency}`,
+    );
+    return joinPresent(": ", subject, ...legs.map(describeLeg));
+  }
   if (account !== undefined) {
     return joinPresent(" in ", `${kind}_account ${account}`, currency);
   }

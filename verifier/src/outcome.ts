@@ -32,6 +32,10 @@ export const OUTCOME_NAMES: Record<number, string> = {
   28: "reservation_mismatch",
   29: "not_party",
   30: "limit_exceeded",
+  200: "agent_updated",
+  201: "agent_mismatch",
+  202: "not_operator",
+  203: "agent_governed",
   254: "wrong_application",
   255: "application_error",
 };

@@ -29,6 +29,8 @@ export interface StatementLine extends Partial<Leg> {
   leg?: number;
   /** The account that is opened or closed. */
   account?: string;
+  /** The paying and the receiving agent of a transfer that names them. */
+  agents?: string[];
   /** A void or an expiry has no legs, which are those of the `reserve` lines with this id. */
   reservationId?: bigint;
 }
@@ -46,6 +48,13 @@ export function listStatementLines(member: number, event: FeedEvent): StatementL
   const instruction = parseInstruction(entry.instruction);
   check(instruction !== undefined, `the instruction at index ${index} has an unknown format`);
   const { legs, ...fields } = instruction;
+  if (fields.kind === "assign_agent" || fields.kind === "choose_agent_account") {
+    return [];
+  }
+  // A single leg is how a payment names its currency.
+  if (fields.kind === "linked" && legs.length === 1) {
+    fields.kind = "transfer";
+  }
   const outcome =
     type === EVENT_TYPES.transferRejected
       ? OUTCOME_NAMES[payload.readUInt8()]
@@ -73,7 +82,7 @@ export function listStatementLines(member: number, event: FeedEvent): StatementL
       payer: issuance,
       payee: issuance,
       ...leg,
-      ...(fields.kind !== "transfer" && { leg: number }),
+      ...(leg.currency !== undefined && { leg: number }),
     }))
     .filter(({ payer, payee }) =>
       [payer, payee].some((account) => account.startsWith(`${member}:`)),

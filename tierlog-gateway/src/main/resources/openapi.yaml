@@ -345,6 +345,33 @@ paths:
                   expires_at: { $ref: "#/components/schemas/Expiry" }
                   log_size: { $ref: "#/components/schemas/Index" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/agents:
+    get:
+      operationId: listAgents
+      summary: List the directory of agents, with which a pacs.008 would now be settled
+      responses:
+        "200":
+          description: In the order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [agents]
+                properties:
+                  agents:
+                    type: array
+                    items:
+                      type: object
+                      required: [agent, member, assigned_by, accounts]
+                      properties:
+                        agent: { type: string }
+                        member: { type: integer }
+                        assigned_by: { type: string, enum: [governance, operator] }
+                        accounts:
+                          type: object
+                          description: By currency.
+                          additionalProperties: { $ref: "#/components/schemas/Account" }
+        default: { $ref: "#/components/responses/Error" }
   /v1/application:
     get:
       operationId: getApplication
@@ -940,6 +967,21 @@ components:
           properties:
             reservation_id: { $ref: "#/components/schemas/Index" }
             term: { $ref: "#/components/schemas/ReservationTerm" }
+        assign_agent:
+          type: object
+          additionalProperties: false
+          required: [agent, member]
+          properties:
+            agent: { type: string, maxLength: 63 }
+            member: { type: integer, minimum: -1, description: "-1 ends the assignment." }
+        choose_agent_account:
+          type: object
+          additionalProperties: false
+          required: [agent, account, currency]
+          properties:
+            agent: { type: string, maxLength: 63 }
+            account: { $ref: "#/components/schemas/Account" }
+            currency: { $ref: "#/components/schemas/Currency" }
         application:
           type: object
           additionalProperties: false

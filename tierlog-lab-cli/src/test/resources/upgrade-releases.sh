@@ -43,9 +43,10 @@ start_replicas() {
 }
 
 start_gateway() {
+  local options=(--participants "$ISO_EXAMPLES/participants.json")
+  [[ $tierlog != "$NEW_BUILD/bin/tierlog" ]] || options=()
   "$tierlog" gateway --genesis genesis.json --member 0 --key bank-0/keys/client.key \
-    --data gateway --http "$GATEWAY" --grpc "$HOST:29531" \
-    --participants $ISO_EXAMPLES/participants.json &>>gateway.log &
+    --data gateway --http "$GATEWAY" --grpc "$HOST:29531" "${options[@]}" &>>gateway.log &
   pids[gateway]=$!
 }
 
@@ -135,16 +136,20 @@ write_release_data() {
   print_answers "$1" 2 >"answers-$1"
 }
 
-# Stages the installation $2 as protocol version $1, and returns once every replica runs it.
-upgrade_replicas() {
-  for member in 0 1 2 3; do ln --symbolic "$2" "bank-$member/builds/$1"; done
-  "$tierlog" governance propose --genesis genesis.json --protocol-version "$1" \
-    --out "proposal-$1.json"
+# Orders the proposal with the name $1, and the other arguments as its options.
+apply_proposal() {
+  "$tierlog" governance propose --genesis genesis.json --out "proposal-$1.json" "${@:2}"
   for member in 0 1 2; do
     "$tierlog" governance sign --genesis genesis.json --member $member \
       --key bank-$member/keys/vote.key --out "signature-$1-$member.json" "proposal-$1.json"
   done
   run_client 0 governance submit "proposal-$1.json" "signature-$1"-*.json
+}
+
+# Stages the installation $2 as protocol version $1, and returns once every replica runs it.
+upgrade_replicas() {
+  for member in 0 1 2 3; do ln --symbolic "$2" "bank-$member/builds/$1"; done
+  apply_proposal "$1" --protocol-version "$1"
   for member in 0 1 2 3; do
     until grep --quiet --fixed-strings "$2" "/proc/${pids[$member]}/cmdline"; do
       kill -0 "${pids[$member]}"
@@ -221,10 +226,13 @@ stop_process TERM gateway
 start_gateway
 write_release_data 0.5.0
 
+tierlog=$NEW_BUILD/bin/tierlog apply_proposal agents --app-setting default_currency=EUR \
+  --agent B000DEFF=0 --agent B001DEFF=1 --agent B002DEFF=2 --agent B003DEFF=3
+stop_process TERM gateway
+tierlog=$NEW_BUILD/bin/tierlog start_gateway
+check_gateway_retries "${!RELEASE_COMMITS[@]}"
 upgrade_replicas 6 "$NEW_BUILD"
 tierlog=$NEW_BUILD/bin/tierlog
-stop_process TERM gateway
-start_gateway
 run_client 1 submit --from 1:0 --to 2:0 --amount 5 --wait-outcome
 check_gateway_retries "${!RELEASE_COMMITS[@]}"
 send_gateway_payments new >payments-new

@@ -18,7 +18,6 @@ import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -117,12 +116,6 @@ final class GatewayCommand implements Callable<Integer> {
   @Nullable Path rolesFile;
 
   @Option(
-      names = "--participants",
-      paramLabel = "FILE",
-      description = "The currencies, and each bank's accounts by BIC, for ISO 20022 messages.")
-  @Nullable Path participantsFile;
-
-  @Option(
       names = "--previous-key",
       paramLabel = "FILE",
       description =
@@ -202,8 +195,7 @@ final class GatewayCommand implements Callable<Integer> {
         tls == null
             ? null
             : new TlsFiles(tls.certificateChain, tls.privateKey, tls.clientAuthority),
-        rolesFile,
-        participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
+        rolesFile);
   }
 
   private void checkSeparateDisks() throws IOException {

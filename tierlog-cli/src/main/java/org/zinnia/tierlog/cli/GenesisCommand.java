@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.ledger.SettlementLedger;
@@ -45,7 +44,12 @@ final class GenesisCommand implements Callable<Integer> {
       long openingBalance,
       String fingerprint) {}
 
-  record Result(String clusterId, int committees, List<Founder> members) {}
+  record Result(
+      String clusterId,
+      int committees,
+      int roundTripMs,
+      List<Founder> members,
+      Map<String, String> roles) {}
 
   @Mixin Output output = new Output();
 
@@ -122,12 +126,7 @@ final class GenesisCommand implements Callable<Integer> {
           "Pin this application instead of the built-in ledger. It is run to check its settings, and installed beside the genesis.")
   @Nullable Path applicationJar;
 
-  @Option(
-      names = "--app-setting",
-      paramLabel = "NAME=VALUE",
-      description =
-          "A setting of the application, such as default_currency=EUR or issuer.EUR=0. Members are numbered in the order of their names. Repeatable.")
-  Map<String, String> applicationSettings = new TreeMap<>();
+  @Mixin SettingOptions settingOptions = new SettingOptions();
 
   @Override
   public Integer call() throws IOException {
@@ -150,11 +149,16 @@ final class GenesisCommand implements Callable<Integer> {
     }
     ApplicationJar jar =
         applicationJar == null ? null : ApplicationJar.readProposedFile(applicationJar);
+    Genesis base =
+        GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls);
+    Map<String, String> applicationSettings =
+        settingOptions.applyChanges(
+            Map.of(),
+            new SettingOptions.Members(base.members().stream().map(Member::name).toList(), 0),
+            jar == null);
     Genesis genesis =
-        GenesisBuilder.buildGenesis(name, seedText, laneCount, parameters, descriptors, bls)
-            .withApplication(
-                new ApplicationSpec(
-                    applicationSettings, jar == null ? null : jar.getHash(), false));
+        base.withApplication(
+            new ApplicationSpec(applicationSettings, jar == null ? null : jar.getHash(), false));
     SettlementLedger.checkSettings(
         null,
         Configuration.createFirst(genesis),
@@ -186,7 +190,13 @@ final class GenesisCommand implements Callable<Integer> {
               member.openingBalance(),
               MemberDescriptor.computeFingerprint(member).toHex()));
     }
-    Result result = new Result(genesis.computeClusterId().toHex(), laneCount, founders);
+    Result result =
+        new Result(
+            genesis.computeClusterId().toHex(),
+            laneCount,
+            parameters.roundTripMs(),
+            founders,
+            LedgerRoles.describeRoles(Configuration.createFirst(genesis)));
     output.printResult(result, () -> formatResult(result));
     return ExitCodes.SUCCESS;
   }
@@ -202,6 +212,11 @@ final class GenesisCommand implements Callable<Integer> {
             .scaleForMembers(descriptorFiles.size())
             .withLeaderRegion(leaderRegion)
             .withRetentionS(retentionS);
+    if (parameters.roundTripMs() != roundTripMs) {
+      output.printProgress(
+          "--round-trip-ms is %d, but the genesis has %d: timeouts must also cover the scheduling delays of a replica with %s cores"
+              .formatted(roundTripMs, parameters.roundTripMs(), coresPerReplica));
+    }
     if (epochS == null) {
       return parameters;
     }
@@ -221,7 +236,14 @@ final class GenesisCommand implements Callable<Integer> {
           founder.openingBalance(),
           founder.fingerprint());
     }
-    return "%s%ncommittees  %d%ncluster id  %s"
-        .formatted(table.formatText(), result.committees(), result.clusterId());
+    Table roles = new Table("role", "holder");
+    result.roles().forEach(roles::addRow);
+    return "%s%n%scommittees  %d%nround trip  %d ms%ncluster id  %s"
+        .formatted(
+            table.formatText(),
+            result.roles().isEmpty() ? "" : roles.formatText() + "\n",
+            result.committees(),
+            result.roundTripMs(),
+            result.clusterId());
   }
 }

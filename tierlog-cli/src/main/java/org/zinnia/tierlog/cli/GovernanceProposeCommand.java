@@ -85,12 +85,7 @@ final class GovernanceProposeCommand implements Callable<Integer> {
       description = "Set a parameter, named as in the genesis file. Repeatable.")
   Map<String, String> parameters = new LinkedHashMap<>();
 
-  @Option(
-      names = "--app-setting",
-      paramLabel = "NAME=VALUE",
-      description =
-          "Change a setting of the application, such as issuer.EUR=0. An empty value removes it. Repeatable.")
-  Map<String, String> applicationSettings = new TreeMap<>();
+  @Mixin SettingOptions settingOptions = new SettingOptions();
 
   @Option(
       names = "--application",
@@ -142,18 +137,19 @@ final class GovernanceProposeCommand implements Callable<Integer> {
         applicationJar == null ? null : ApplicationJar.readProposedFile(applicationJar);
     ApplicationLoader loader =
         jar == null ? cluster.resolveApplications() : (_, version) -> jar.loadFactory(version);
+    List<MemberChange> memberChanges = readChanges(epoch);
     GovernanceProposal proposal =
         new GovernanceProposal(
             current.number() + 1,
             nowMs + Duration.ofHours(validHours).toMillis(),
-            readChanges(epoch),
+            memberChanges,
             removedMembers.stream().sorted().toList(),
             Objects.requireNonNullElse(
                 committeeCount,
                 Math.min(current.committeeCount(), voterCount / Limits.MIN_MEMBERS)),
             ParameterNames.replaceValues(current.parameters(), parameters),
             protocolVersion,
-            createApplication(current.application(), jar));
+            createApplication(current, memberChanges, jar));
     boolean changesMembers = !proposal.changedMembers().isEmpty() || !removedMembers.isEmpty();
     if (proposal.application() != null || changesMembers) {
       Configuration next = current.applyProposal(proposal);
@@ -200,20 +196,31 @@ final class GovernanceProposeCommand implements Callable<Integer> {
   }
 
   private @Nullable ApplicationSpec createApplication(
-      ApplicationSpec current, @Nullable ApplicationJar jar) {
+      Configuration configuration, List<MemberChange> memberChanges, @Nullable ApplicationJar jar) {
     Checks.checkArgument(
         jar == null || !selectsBuiltInLedger,
         "expected only one of --application and --built-in-ledger");
-    Map<String, String> settings = new TreeMap<>(current.settings());
-    settings.putAll(applicationSettings);
-    settings.values().removeIf(String::isEmpty);
-    if (applicationSettings.isEmpty() && jar == null && !selectsBuiltInLedger) {
+    if (settingOptions.isEmpty() && jar == null && !selectsBuiltInLedger) {
       Checks.checkArgument(
           !isRetroactive, "--retroactive needs --application, --built-in-ledger or --app-setting");
       return null;
     }
-    Hash jarSha256 = jar == null ? current.jarSha256() : jar.getHash();
-    return new ApplicationSpec(settings, selectsBuiltInLedger ? null : jarSha256, isRetroactive);
+    ApplicationSpec current = configuration.application();
+    Hash jarSha256 =
+        selectsBuiltInLedger ? null : jar == null ? current.jarSha256() : jar.getHash();
+    int memberCount = configuration.memberships().size();
+    Map<Integer, String> names = new TreeMap<>();
+    for (int id = 0; id < memberCount; id++) {
+      // A removed member's name may be another's by now.
+      names.put(id, configuration.isActive(id) ? configuration.getMember(id).name() : "");
+    }
+    memberChanges.forEach(change -> names.put(change.id(), change.member().name()));
+    SettingOptions.Members members =
+        new SettingOptions.Members(List.copyOf(names.values()), memberCount);
+    return new ApplicationSpec(
+        settingOptions.applyChanges(current.settings(), members, jarSha256 == null),
+        jarSha256,
+        isRetroactive);
   }
 
   /**

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AgentId;
+import org.zinnia.tierlog.protocol.ledger.AgentRow;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
@@ -63,6 +65,18 @@ final class LedgerOptions {
   @Option(names = "--void", paramLabel = "ID[@TERM]", description = "Release a reservation.")
   @Nullable String voidedId;
 
+  @Option(
+      names = "--assign-agent",
+      paramLabel = "AGENT=M",
+      description = "As the operator, assign an agent to member M. Without M, it has no member.")
+  @Nullable String assignment;
+
+  @Option(
+      names = "--agent-account",
+      paramLabel = "AGENT=M:ACCOUNT",
+      description = "Choose the account in which one of the member's agents settles --currency.")
+  @Nullable String agentAccount;
+
   boolean isEmpty() {
     return listGivenOptions(null, Transfer.NO_EXPIRY).isEmpty();
   }
@@ -92,11 +106,22 @@ final class LedgerOptions {
         ReservationId voided = ReservationId.parse(Objects.requireNonNull(voidedId));
         yield new LedgerInstruction.VoidReservation(voided.index(), voided.term());
       }
+      case "--assign-agent" -> {
+        String[] fields = splitAgent("--assign-agent", assignment, "[0-9]{0,9}", "AGENT=MEMBER");
+        yield new LedgerInstruction.AssignAgent(
+            AgentId.parseName(fields[0]),
+            fields[1].isEmpty() ? AgentRow.NO_MEMBER : Integer.parseInt(fields[1]));
+      }
+      case "--agent-account --currency" -> {
+        String[] fields = splitAgent("--agent-account", agentAccount, ".+", "AGENT=M:ACCOUNT");
+        yield new LedgerInstruction.ChooseAgentAccount(
+            AgentId.parseName(fields[0]), AccountId.parse(fields[1]), parseCurrency());
+      }
       default ->
           throw new IllegalArgumentException(
               "the options are "
                   + given
-                  + ", expected one of: --open-account --currency; --close-account; --fund or --defund, with --amount --currency; --leg [--expires-at]; --reserve --leg --expires-at; --post --leg; --void");
+                  + ", expected one of: --open-account --currency; --close-account; --fund or --defund, with --amount --currency; --leg [--expires-at]; --reserve --leg --expires-at; --post --leg; --void; --assign-agent; --agent-account --currency");
     };
   }
 
@@ -109,6 +134,8 @@ final class LedgerOptions {
             Map.entry("--reserve", reserves),
             Map.entry("--post", postedId != null),
             Map.entry("--void", voidedId != null),
+            Map.entry("--assign-agent", assignment != null),
+            Map.entry("--agent-account", agentAccount != null),
             Map.entry("--leg", !legs.isEmpty()),
             Map.entry("--amount", amount != null),
             Map.entry("--currency", currency != null),
@@ -116,6 +143,18 @@ final class LedgerOptions {
         .filter(Map.Entry::getValue)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  private static String[] splitAgent(
+      String option, @Nullable String text, String valuePattern, String expectedForm) {
+    String[] fields = Objects.requireNonNull(text).split("=", 2);
+    Checks.checkArgument(
+        fields.length == 2 && fields[1].matches(valuePattern),
+        "%s is \"%s\", expected %s",
+        option,
+        text,
+        expectedForm);
+    return fields;
   }
 
   private static AccountId parseAccount(@Nullable String text) {

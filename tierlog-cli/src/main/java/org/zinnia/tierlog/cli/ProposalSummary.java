@@ -26,6 +26,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.ProposalFile;
 import org.zinnia.tierlog.protocol.json.Json;
+import org.zinnia.tierlog.protocol.ledger.GovernedAgents;
 import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.server.config.CertificateCheck;
 
@@ -113,7 +114,15 @@ record ProposalSummary(
     Map<String, String> settings =
         new TreeMap<>(current.applyProposal(proposal).application().settings());
     current.application().settings().keySet().forEach(name -> settings.putIfAbsent(name, ""));
+    Map<String, String> currentRoles = LedgerRoles.describeRoles(current);
+    Map<String, String> roles = LedgerRoles.describeRoles(current.applyProposal(proposal));
+    if (application != null && application.jarSha256() == null) {
+      // The roles show every one of these, since the settings have passed the ledger's check.
+      settings.keySet().removeIf(name -> name.startsWith(GovernedAgents.SETTING_PREFIX));
+    }
     listDifferences("application setting ", current.application().settings(), settings, changes);
+    currentRoles.keySet().forEach(name -> roles.putIfAbsent(name, "none"));
+    listDifferences("", currentRoles, roles, changes);
     return new ProposalSummary(
         file.computeDigest().toHex(),
         proposal.configurationNumber(),

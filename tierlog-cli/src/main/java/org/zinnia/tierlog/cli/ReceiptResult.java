@@ -8,6 +8,7 @@ import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.client.Receipt;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -35,7 +36,11 @@ record ReceiptResult(
   record TransferFields(String payer, String payee, long amount) {}
 
   static ReceiptResult createValid(Path file, Receipt receipt, boolean isOfLedger) {
-    Transfer header = isOfLedger ? Transfer.parseHeader(receipt.getInstruction()) : null;
+    SingleTransfer single = isOfLedger ? SingleTransfer.tryParse(receipt.getInstruction()) : null;
+    Transfer header =
+        single == null || (single.currency() != null && single.agents() == null)
+            ? null
+            : single.transfer();
     LedgerInstruction instruction =
         isOfLedger ? LedgerInstruction.tryParse(receipt.getInstruction()) : null;
     return new ReceiptResult(
@@ -89,7 +94,7 @@ record ReceiptResult(
   }
 
   private String formatInstruction() {
-    if (transfer != null) {
+    if (transfer != null && instruction == null) {
       return "%d from %s to %s".formatted(transfer.amount(), transfer.payer(), transfer.payee());
     }
     return instruction == null ? "not a transfer" : instruction.formatText();

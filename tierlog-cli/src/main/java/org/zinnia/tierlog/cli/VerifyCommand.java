@@ -25,7 +25,6 @@ import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.StoredMessage;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.Payment;
@@ -33,7 +32,9 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
+import org.zinnia.tierlog.protocol.ledger.AgentHistory;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
@@ -82,10 +83,10 @@ final class VerifyCommand implements Callable<Integer> {
   @Nullable Path keyFile;
 
   @Option(
-      names = "--participants",
-      paramLabel = "FILE",
-      description = "Also require the --message to name the payment's banks and currency.")
-  @Nullable Path participantsFile;
+      names = "--check-agents",
+      description =
+          "Also require the --message to be a valid pacs.008 whose agents had the payment's accounts.")
+  boolean checksAgents;
 
   @Option(
       names = "--epochs",
@@ -116,8 +117,7 @@ final class VerifyCommand implements Callable<Integer> {
     List<Path> proofFiles = files.stream().filter(file -> !file.endsWith(chainName)).toList();
     Checks.checkArgument(
         !proofFiles.isEmpty(), "%s is an epoch chain, expected a receipt", chainName);
-    Checks.checkArgument(
-        participantsFile == null || messageFile != null, "--participants needs --message");
+    Checks.checkArgument(!checksAgents || messageFile != null, "--check-agents needs --message");
     Bytes expected = instructionFile == null ? null : InstructionFiles.readFile(instructionFile);
 
     List<ReceiptResult> results = new ArrayList<>();
@@ -177,7 +177,7 @@ final class VerifyCommand implements Callable<Integer> {
       ApplicationHistory history =
           new ApplicationHistory(verifier.getEpoch(0).getGenesis(), content.epochBoundaries());
       if (messageFile != null) {
-        checkMessage(receipt, messageFile, history.findDefaultCurrency());
+        checkMessage(receipt, messageFile, history);
       }
       if (exportDirectory != null) {
         new ReceiptWriter(verifier)
@@ -190,7 +190,7 @@ final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private void checkMessage(Receipt receipt, Path file, @Nullable String defaultCurrency)
+  private void checkMessage(Receipt receipt, Path file, ApplicationHistory history)
       throws IOException {
     Bytes instruction =
         new RecordCipher(readSecrets())
@@ -204,26 +204,31 @@ final class VerifyCommand implements Callable<Integer> {
       throw new InvalidProofException(
           "the receipt is not of a payment with the --message file attached");
     }
-    CurrencyCode currency = single.currency();
-    if (currency == null && defaultCurrency != null) {
-      currency = CurrencyCode.parse(defaultCurrency);
-    }
+    String defaultCurrency = history.findDefaultCurrency();
     MessageCheck check =
         MessageCheck.checkAttachment(
-            payment == null ? single.transfer() : payment.transfer(),
-            currency,
+            single,
+            receipt
+                .getOutcomeCode()
+                .filter(_ -> history.isLedgerIndex(receipt.getIndex()))
+                .map(code -> Outcome.fromCode((byte) code.code()))
+                .orElse(null),
             message,
-            participantsFile == null ? null : Participants.FORMAT.read(participantsFile));
+            new AgentHistory(history).findDirectory(receipt.getIndex()),
+            defaultCurrency == null ? null : CurrencyCode.parse(defaultCurrency));
     InvalidProofException.checkProof(
         check != MessageCheck.DISAGREES,
         "the attached pacs.008 is ambiguous, or has another amount, currency or bank than the payment");
     InvalidProofException.checkProof(
-        check == MessageCheck.AGREES || participantsFile == null,
-        "the attachment is not a valid pacs.008 whose agents have the payment's accounts in --participants");
+        check == MessageCheck.AGREES || !checksAgents,
+        "the attachment is not a valid pacs.008, or the receipt does not prove that its agents had the payment's accounts");
     if (check == MessageCheck.AMOUNT_ONLY) {
       output.printProgress(
-          "The message's amount agrees. Its %s are NOT CHECKED without --participants."
-              .formatted(currency == null ? "banks and currency" : "banks"));
+          "The message's amount agrees, but it is invalid or its %s are NOT CHECKED."
+              .formatted(
+                  single.currency() == null && defaultCurrency == null
+                      ? "banks and currency"
+                      : "banks"));
     }
   }
 

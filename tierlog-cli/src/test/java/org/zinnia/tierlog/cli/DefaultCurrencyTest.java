@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.client.ClientContext;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -123,7 +122,7 @@ class DefaultCurrencyTest {
     }
   }
 
-  /** Bugs 753 and 852. The gateway's participants file has EUR as its first currency. */
+  /** Bugs 753 and 852. */
   @Test
   void aMessageInAnotherCurrencyDisagreesWithAPlainTransfer() throws Exception {
     String attachment =
@@ -142,14 +141,11 @@ class DefaultCurrencyTest {
       assertThat(gateway.sendGet("members/1/incoming-payments?end_index=" + (index + 1)).body())
           .contains("\"message_check\":\"disagrees\"");
 
-      Path participants = directory.resolve("participants.json");
-      Participants.FORMAT.write(participants, TestGateway.PARTICIPANTS);
       CommandResult result =
           CommandResult.runCommand(
-              "verify --genesis %s --key %s/client.key --participants %s --message %s %s",
+              "verify --genesis %s --key %s/client.key --check-agents --message %s %s",
               cluster.getGenesisFile(),
               cluster.getKeyDirectory(1),
-              participants,
               Files.write(directory.resolve("message.xml"), Base64.getDecoder().decode(attachment)),
               Files.writeString(
                   directory.resolve("receipt.json"),

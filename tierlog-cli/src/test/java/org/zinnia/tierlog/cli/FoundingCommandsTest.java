@@ -398,6 +398,50 @@ class FoundingCommandsTest {
         .toList();
   }
 
+  /** Bugs 1504 and 1526. The ids follow the names, in which bank-10 precedes bank-2. */
+  @Test
+  void genesisTakesMembersByNameAndPrintsWhatItHasChosen() {
+    StringBuilder descriptors = new StringBuilder();
+    for (int number : List.of(2, 3, 4, 10)) {
+      runKeygen(
+              "bank-" + number,
+              "--name bank-%d --accounts 2 --peer-address 127.0.0.1:%d --client-address 127.0.0.1:%d"
+                  .formatted(number, 7000 + number, 7100 + number))
+          .assertSuccess();
+      descriptors.append(" ").append(directory.resolve("bank-" + number, "member.json"));
+    }
+    String command =
+        "genesis --name test --seed 1 --round-trip-ms 20 --app-setting default_currency=EUR --out "
+            + directory.resolve("genesis.json")
+            + descriptors;
+
+    for (String option :
+        List.of(
+            "--app-setting issuer.EUR=0",
+            "--app-setting operator=0",
+            "--agent AAAADEFF=0",
+            "--agent AAAADEFF=bank-5")) {
+      runCommand("%s %s", command, option).assertInvalidInput("expected a member's name");
+    }
+    runCommand("%s --app-setting agents.0=AAAADEFF", command)
+        .assertInvalidInput("expected --agent");
+    runCommand("%s --agent AAAADEFF=bank-2 --agent aaaadeffxxx@USD=bank-3", command)
+        .assertInvalidInput("gives AAAADEFF two members");
+    CommandResult result =
+        runCommand("%s --app-setting issuer.EUR=bank-2 --agent AAAADEFFXXX=bank-3:1", command)
+            .assertSuccess();
+
+    assertThat(result.out().replaceAll(" +", " "))
+        .contains(
+            "issuer.EUR bank-2 (member 1)",
+            "agent AAAADEFF bank-3 (member 2), 2:1 in EUR",
+            "round trip 100 ms");
+    assertThat(result.err()).contains("--round-trip-ms is 20, but the genesis has 100");
+    assertThat(directory.resolve("genesis.json"))
+        .content()
+        .containsPattern("\"issuer.EUR\" ?: ?\"1\"");
+  }
+
   private CommandResult runKeygen(String keyDirectory, String options) {
     return runCommand(
         "keygen --plain --dir %s --region east %s",

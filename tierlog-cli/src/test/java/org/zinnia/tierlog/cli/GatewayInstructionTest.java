@@ -21,7 +21,6 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.PreparedSubmission;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.v1.GetApplicationRequest;
 import org.zinnia.tierlog.gateway.v1.GetReservationRequest;
 import org.zinnia.tierlog.gateway.v1.QueryRowsRequest;
@@ -59,7 +58,9 @@ class GatewayInstructionTest {
   @BeforeEach
   void startCluster() throws IOException {
     cluster = new GovernanceCluster(directory);
-    cluster.applyChanges("--app-setting default_currency=EUR --app-setting issuer.JPY=1");
+    cluster.applyChanges(
+        TestGateway.AGENT_OPTIONS
+            + " --app-setting issuer.JPY=1 --agent B000DEFF@JPY=0:5 --agent B001DEFF@JPY=1:5");
   }
 
   @AfterEach
@@ -129,15 +130,12 @@ class GatewayInstructionTest {
               "\"amount\":300",
               "\"agrees\"",
               "JPY");
-      Path participants = directory.resolve("participants.json");
-      Participants.FORMAT.write(participants, TestGateway.PARTICIPANTS);
       assertThat(
               verifyFile(
                       writer.sendGet("payments/message/receipt?prove=outcome").body(),
-                      "--message %s --participants %s --key %s/client.key"
+                      "--message %s --check-agents --key %s/client.key"
                           .formatted(
                               Files.writeString(directory.resolve("message.xml"), message),
-                              participants,
                               cluster.getKeyDirectory(1)))
                   .assertSuccess()
                   .out())

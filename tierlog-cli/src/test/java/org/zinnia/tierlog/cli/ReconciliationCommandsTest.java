@@ -147,12 +147,9 @@ class ReconciliationCommandsTest {
             <CdtrAgt><FinInstnId><BICFI>BBBBFRPP</BICFI></FinInstnId></CdtrAgt><Cdtr/>
             </CdtTrfTxInf></FIToFICstmrCdtTrf></Document>
             """);
-    String accounts =
-        """
-        {"version": 1, "currency": "EUR", "accounts": {"AAAADEFF": "0:0", "BBBBFRPP": "1:1"}}
-        """;
-    Path participants = Files.writeString(directory.resolve("participants"), accounts);
-    String options = "--message " + message + " --participants " + participants;
+    cluster.applyChanges(
+        "--app-setting default_currency=EUR --agent AAAADEFF=0 --agent BBBBFRPP=1:1");
+    String options = "--message " + message + " --check-agents";
     JsonNode payment = pay("--amount 100 --public-attachment --attachment " + message);
 
     assertThat(
@@ -162,8 +159,11 @@ class ReconciliationCommandsTest {
                 .out())
         .contains("another amount");
     verifyReceipt(payment, options).assertSuccess();
-    Files.writeString(participants, accounts.replace("1:1", "2:0"));
-    assertThat(verifyReceipt(payment, options).out()).contains("or bank than the payment");
+    cluster.applyChanges("--agent BBBBFRPP=2");
+    assertThat(
+            verifyReceipt(pay("--amount 100 --public-attachment --attachment " + message), options)
+                .out())
+        .contains("or bank than the payment");
   }
 
   private void checkExport(JsonNode rejected) throws IOException {

@@ -266,6 +266,7 @@ class RetentionCommandsTest {
     }
     pruneAllRecords();
 
+    cluster.applyChanges(TestGateway.AGENT_OPTIONS);
     String prefix;
     try (TestGateway wiped = startGateway("wiped")) {
       prefix = waitForPrefix(wiped);
@@ -305,6 +306,7 @@ class RetentionCommandsTest {
   /** Bug 750. */
   @Test
   void aSettledTransactionWhoseKeyIsLostIsNeverReportedAsRejected() throws Exception {
+    cluster.applyChanges(TestGateway.AGENT_OPTIONS);
     String message = TestGateway.createMessage("paid", "0.01", "EUR");
     long latestTimeMs = System.currentTimeMillis() + Duration.ofMinutes(4).toMillis();
     UUID latestUetr = new UUID((latestTimeMs << 16) | 0x7000, Long.MIN_VALUE);

@@ -93,7 +93,7 @@ class SettlementDayTest {
     cluster.applyChanges("--protocol-version 4 --app-setting default_currency=EUR");
     cluster
         .runGovernance("propose", "--out " + directory.resolve("x") + " --app-setting issuer.USD=9")
-        .assertInvalidInput("expected 0 to 3");
+        .assertInvalidInput("an id below 4");
     cluster.applyChanges("--app-setting issuer.USD=1");
 
     submitAndCheck(2, "--open-account 2:5 --currency USD", Outcome.OPENED);

@@ -12,15 +12,12 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.ClientContext;
 import org.zinnia.tierlog.client.key.ClientKeys;
 import org.zinnia.tierlog.gateway.Gateway;
 import org.zinnia.tierlog.gateway.GatewaySettings;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.lab.cluster.Polling;
 import org.zinnia.tierlog.protocol.crypto.KeyFile;
@@ -31,11 +28,10 @@ import tools.jackson.databind.JsonNode;
 final class TestGateway implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final HttpClient HTTP = HttpClient.newHttpClient();
-  static final Participants PARTICIPANTS =
-      new Participants(
-          "EUR",
-          Map.of("B000DEFF", "0:0", "B001DEFF", "1:0"),
-          List.of(new Participants("JPY", Map.of("B000DEFF", "0:5", "B001DEFF", "1:5"))));
+
+  /** The options of a proposal that assigns the agents of {@link #createMessage}. */
+  static final String AGENT_OPTIONS =
+      "--app-setting default_currency=EUR --agent B000DEFF=0 --agent B001DEFF=1";
 
   private final ClientContext context;
   private final Gateway gateway;
@@ -63,8 +59,7 @@ final class TestGateway implements AutoCloseable {
                 address,
                 address,
                 null,
-                null,
-                PARTICIPANTS),
+                null),
             context,
             context.newClient(member, cluster.readClientKey(member)),
             ClientKeys.readDecryptionSecrets(

@@ -8,6 +8,7 @@ import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -40,27 +41,25 @@ public record ExecutedPayment(
     }
     LedgerInstruction instruction = LedgerInstruction.tryParse(entry.instruction());
     boolean isListed =
-        instruction instanceof LedgerInstruction.LinkedTransfers
+        (instruction instanceof LedgerInstruction.LinkedTransfers
+                || instruction instanceof LedgerInstruction.AgentPayment)
             ? outcome != Outcome.MALFORMED && outcome != Outcome.NOT_PAYER_MEMBER
             : outcome == Outcome.SETTLED;
     List<Leg> legs =
         instruction != null && isListed ? instruction.listSettledLegs(signer) : List.of();
-    Bytes attachment = Bytes.EMPTY;
-    long expiresAtMs = Transfer.NO_EXPIRY;
-    if (instruction instanceof LedgerInstruction.LinkedTransfers linked) {
-      expiresAtMs = linked.expiresAtMs();
-      // A single leg is how a payment names its currency.
-      if (legs.size() == 1) {
-        int offset = LedgerInstruction.LinkedTransfers.SINGLE_LEG_BYTES;
-        attachment = entry.instruction().slice(offset, entry.instruction().getLength() - offset);
-      }
-    }
+    SingleTransfer single = SingleTransfer.tryConvert(instruction, entry.instruction());
+    long expiresAtMs =
+        instruction instanceof LedgerInstruction.LinkedTransfers linked
+            ? linked.expiresAtMs()
+            : Transfer.NO_EXPIRY;
     List<ExecutedPayment> payments = new ArrayList<>();
     for (int index = 0; index < legs.size(); index++) {
       Leg leg = legs.get(index);
       if (leg.involvesMember(member)) {
         Transfer transfer =
-            new Transfer(leg.payer(), leg.payee(), leg.amount(), attachment, expiresAtMs);
+            single != null
+                ? single.transfer()
+                : new Transfer(leg.payer(), leg.payee(), leg.amount(), Bytes.EMPTY, expiresAtMs);
         payments.add(
             new ExecutedPayment(
                 entry, transfer, outcome, timestampMs, new LegInfo(index, leg.currency())));

@@ -232,6 +232,13 @@ final class LogReader {
     return readLedger(attempt -> queries.getAccounts(attempt.withMinIndex(minIndex), range));
   }
 
+  CompletableFuture<ProvenQuery> proveQuery(Query query, long minHeight) {
+    return readApplication(
+        attempt ->
+            queries.proveQuery(
+                new Attempt(attempt.replica(), 0, minHeight, attempt.timeoutMs()), query));
+  }
+
   CompletableFuture<ProvenQuery> proveQuery(Query query) {
     return readApplication(attempt -> queries.proveQuery(attempt, query));
   }

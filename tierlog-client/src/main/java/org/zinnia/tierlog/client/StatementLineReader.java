@@ -71,7 +71,9 @@ public final class StatementLineReader {
         switch (instruction) {
           case LedgerInstruction.Fund _ -> Kind.FUND;
           case LedgerInstruction.Defund _ -> Kind.DEFUND;
-          case LedgerInstruction.LinkedTransfers _ -> Kind.LINKED;
+          // A single leg is how a payment names its currency.
+          case LedgerInstruction.LinkedTransfers linked when linked.legs().size() > 1 ->
+              Kind.LINKED;
           case LedgerInstruction.PostReservation _ -> Kind.POST;
           case null, default -> Kind.TRANSFER;
         };

@@ -525,7 +525,18 @@ public final class TierlogClient implements AutoCloseable {
     return proveQuery(query).thenApply(ProvenQuery::answer);
   }
 
-  /** Like {@link #queryState}, with a file that a third party can verify from the genesis. */
+  /**
+   * Reads rows of the state that {@code checkpoint} certifies, or of a later one. It does not wait
+   * for the execution of this client's other receipts and reads.
+   */
+  public CompletableFuture<Proven<QueryResult>> queryState(Query query, Checkpoint checkpoint) {
+    return runOnLoop(() -> reader.proveQuery(query, checkpoint.executedHeight()))
+        .thenApply(ProvenQuery::answer);
+  }
+
+  /**
+   * Like {@link #queryState(Query)}, with a file that a third party can verify from the genesis.
+   */
   public CompletableFuture<ProvenQuery> proveQuery(Query query) {
     return runOnLoop(() -> reader.proveQuery(query));
   }

@@ -94,10 +94,10 @@ public final class FakeCluster implements AutoCloseable {
   }
 
   private FakeCluster(Parameters parameters) throws IOException, GeneralSecurityException {
-    this(parameters, ProtocolVersion.LATEST);
+    this(parameters, ProtocolVersion.LATEST, null);
   }
 
-  private FakeCluster(Parameters parameters, int protocolVersion)
+  private FakeCluster(Parameters parameters, int protocolVersion, ApplicationSpec application)
       throws IOException, GeneralSecurityException {
     List<MutableHandlerRegistry> registries = new ArrayList<>();
     List<Member> members = new ArrayList<>();
@@ -106,7 +106,8 @@ public final class FakeCluster implements AutoCloseable {
       servers.add(startServer(getKeys(id), registries.getLast()));
       members.add(createMember(id, servers.getLast().getPort()));
     }
-    genesis = new Genesis("test", createHash("seed"), 2, parameters, members, protocolVersion);
+    Genesis base = new Genesis("test", createHash("seed"), 2, parameters, members, protocolVersion);
+    genesis = application == null ? base : base.withApplication(application);
     Epoch epoch = Epoch.createFirst(genesis, CRYPTO);
     log = new FakeLog(epoch);
     for (int id = 0; id < MEMBER_COUNT; id++) {
@@ -128,7 +129,15 @@ public final class FakeCluster implements AutoCloseable {
   public static FakeCluster createWithVersion(int protocolVersion)
       throws IOException, GeneralSecurityException {
     return new FakeCluster(
-        new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion);
+        new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""), protocolVersion, null);
+  }
+
+  public static FakeCluster createWithApplication(int protocolVersion, ApplicationSpec application)
+      throws IOException, GeneralSecurityException {
+    return new FakeCluster(
+        new Parameters(10, 10, 10, 100, 100, 60_000, 20, 8 << 20, 1000, ""),
+        protocolVersion,
+        application);
   }
 
   public static FakeCluster createWithRetention(long retentionS)

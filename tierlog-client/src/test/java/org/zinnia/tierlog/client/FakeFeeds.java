@@ -5,11 +5,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.application.EventType;
+import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
+import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.merkle.MerkleTree;
 import org.zinnia.tierlog.protocol.proof.MerkleRangeProof;
@@ -110,7 +112,18 @@ final class FakeFeeds {
         new MerkleRangeProof(tree.proveLeaf(first), tree.proveLeaf(feed.size() - 1)));
   }
 
+  /**
+   * A page of totals precedes the feeds, so the rows also prove that the tables between are empty.
+   */
   private Bytes encodeRows(Encoder encoder) {
+    byte[] totalKey = LongCodec.encodeKey(0);
+    RowPage totals = RowPage.createEmpty(RowPage.createStem(LedgerTables.TOTALS, totalKey));
+    totals.putValue(RowPage.getSlot(totalKey), new byte[6]);
+    totals.freeze();
+    encoder
+        .writeByte(StateProof.BRANCH_TAG)
+        .writeByte(StateProof.PAGE_TAG)
+        .writeBytes(totals.toBytes());
     for (int member = 0; member < MEMBER_COUNT; member++) {
       byte[] key = FeedBatch.createAccumulatorKey(member);
       RowPage page = RowPage.createEmpty(RowPage.createStem(FeedBatch.ACCUMULATORS, key));

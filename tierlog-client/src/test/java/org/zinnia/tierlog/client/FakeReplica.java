@@ -55,6 +55,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.governance.RecoveryReport;
+import org.zinnia.tierlog.protocol.ledger.LedgerTables;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.log.Bundle;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -437,13 +438,19 @@ final class FakeReplica extends LogGrpc.LogImplBase {
 
   @Override
   public void queryState(QueryStateRequest request, StreamObserver<StateResponse> responses) {
-    beforeOutcomes.run();
+    // A gateway reads the directory before it submits a payment.
+    if (request.getTableId() != LedgerTables.AGENT_CHANGES.id()) {
+      beforeOutcomes.run();
+    }
     answerRead(
         responses,
         snapshot ->
             createState(
                 snapshot,
-                log.rows.proveRows(request.getTableId(), request.getFirstKey().toByteArray())));
+                log.rows == null
+                    ? snapshot.proveEvents(0, FeedCursor.createAtBatch(0)).accumulator()
+                    : log.rows.proveRows(
+                        request.getTableId(), request.getFirstKey().toByteArray())));
   }
 
   @Override

@@ -95,7 +95,7 @@ public final class Gateway implements AutoCloseable {
       MessageCipher cipher = new MessageCipher(decryptionSecrets, identity::getConfiguration);
       Optional<String> missingKey = cipher.findMissingKey(settings.member());
       Checks.checkArgument(missingKey.isEmpty(), "%s", missingKey.orElse(""));
-      if (settings.participants() != null) {
+      if (identity.epochs().getLatestEpoch().getDefaultCurrency() != null) {
         WarmUpFile.startProcessing(settings.member(), cipher);
       }
       parts =
@@ -185,7 +185,6 @@ public final class Gateway implements AutoCloseable {
             admission.getMetrics(),
             auditLog,
             parts.cipher(),
-            parts.settings().participants(),
             parts.settings().requestTimeout()));
     return true;
   }

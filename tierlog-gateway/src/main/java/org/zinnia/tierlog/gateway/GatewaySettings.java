@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
@@ -20,7 +19,6 @@ import org.zinnia.tierlog.protocol.Checks;
  * @param peerAddress where the member's other gateways reach this one
  * @param tls null for plain text, which only loopback addresses allow
  * @param rolesFile what each caller may do; null only without TLS
- * @param participants null if the gateway takes no ISO 20022 messages
  */
 public record GatewaySettings(
     int member,
@@ -33,8 +31,7 @@ public record GatewaySettings(
     InetSocketAddress grpcAddress,
     InetSocketAddress peerAddress,
     @Nullable TlsFiles tls,
-    @Nullable Path rolesFile,
-    @Nullable Participants participants) {
+    @Nullable Path rolesFile) {
   public GatewaySettings {
     for (InetSocketAddress address : List.of(httpAddress, grpcAddress, peerAddress)) {
       Checks.checkArgument(

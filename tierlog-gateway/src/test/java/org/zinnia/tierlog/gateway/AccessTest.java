@@ -97,6 +97,7 @@ class AccessTest {
             "instructions/a/receipt",
             "reservations/x",
             "application?x=0",
+            "agents?x=0",
             "tables/a/rows?x=0",
             "tables/a/proof?x=0",
             "members/x/events",
@@ -125,7 +126,7 @@ class AccessTest {
       }
       for (MethodDescriptor<?, ?> method : GatewayGrpc.getServiceDescriptor().getMethods()) {
         boolean expectsAccess = method.getBareMethodName().startsWith("Submit") ? pays : reads;
-        // The fake cluster answers no query, so an admitted one waits for its deadline.
+        // The fake cluster has no such rows, so an admitted query may wait for its deadline.
         CallOptions options =
             expectsAccess && QUERY_METHODS.contains(method.getBareMethodName())
                 ? CallOptions.DEFAULT.withDeadlineAfter(Duration.ofSeconds(1))
@@ -210,7 +211,7 @@ class AccessTest {
 
   @Test
   void appliesARevocationToOpenFeedsAndUploads() throws Exception {
-    try (GatewayFixture fixture = tls.startGateway()) {
+    try (GatewayFixture fixture = tls.startGatewayWithAgents()) {
       TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
       var grpcFeed = payer.createStub().followLog(FollowLogRequest.getDefaultInstance());
       assertThat(grpcFeed).hasNext();
@@ -325,7 +326,7 @@ class AccessTest {
   void logsTheCallerOfEachPaymentThatAStandbyForwards() throws Exception {
     String subject = "CN=audited\\\"\\,\\\"caller\\\":\\\"{0}";
     tls.writeRoles(Map.of(subject, "pay"));
-    try (GatewayFixture fixture = tls.startGateway();
+    try (GatewayFixture fixture = tls.startGatewayWithAgents();
         Gateway standby =
             fixture.startGateway(
                 0, directory.resolve("standby"), Duration.ofMinutes(1), tls.files);
@@ -389,7 +390,7 @@ class AccessTest {
   @ValueSource(strings = {"its log is blocked", "No space left on device"})
   void submitsNoPaymentUntilItsCallerIsLogged(String cause) throws Exception {
     CompletableFuture<Void> repair = new CompletableFuture<>();
-    try (GatewayFixture fixture = tls.startGateway()) {
+    try (GatewayFixture fixture = tls.startGatewayWithAgents()) {
       TlsCaller payer = tls.createCaller(fixture.gateway, "CN=payer");
       fixture.auditSink =
           _ -> {

@@ -42,11 +42,12 @@ class DatedKeysApiTest {
   @BeforeAll
   @Timeout(120)
   static void payAndForgetKey(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory.resolve("writer"), Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory.resolve("writer"));
     HttpCaller writer = new HttpCaller(fixture.gateway);
     assertThat(writer.postPayment("undated", 1).join().statusCode()).isEqualTo(201);
-    assertThat(writer.postPayment(FORGOTTEN_KEY, 1).join().statusCode()).isEqualTo(201);
+    // The message must precede the cutoff, which the next payment causes.
     IsoFiles.postFile(fixture.gateway, createFile(createDatedKey(1, 2)));
+    assertThat(writer.postPayment(FORGOTTEN_KEY, 1).join().statusCode()).isEqualTo(201);
     while (writer.sendGet("/v1/payments/" + FORGOTTEN_KEY).statusCode() == 200) {
       Thread.sleep(100);
     }
@@ -171,7 +172,7 @@ class DatedKeysApiTest {
       throws Exception {
     long timeMs = Duration.ofHours(1).toMillis();
     String uetr = createDatedKey(timeMs, 2);
-    try (GatewayFixture own = new GatewayFixture(directory, Duration.ofMinutes(1), null)) {
+    try (GatewayFixture own = GatewayFixture.createWithAgents(directory)) {
       IsoFiles.assertRejected(
           IsoFiles.postFile(own.gateway, createFile(uetr)).getFirst(), "DT01", "ahead");
 

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -21,7 +22,8 @@ import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
 import org.zinnia.tierlog.gateway.api.AuditLog;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Crypto;
@@ -36,10 +38,7 @@ final class GatewayFixture implements AutoCloseable {
   /** Each block advances the time by this much, so every retry follows the retention. */
   private static final Duration RETENTION = Duration.ofMillis(1);
 
-  static final Participants PARTICIPANTS =
-      new Participants(
-          "EUR",
-          Map.of("AAAADEFF", "0:0", "BBBBFRPPXXX", "1:0", "123456", "1:0", "CHSIC:200000", "1:0"));
+  static final ApplicationSpec AGENTS = createAgents("AAAADEFF", "BBBBFRPPXXX;123456;CHSIC:200000");
 
   final FakeCluster cluster;
   final ClientContext context;
@@ -74,6 +73,25 @@ final class GatewayFixture implements AutoCloseable {
     this.httpPort = 0;
   }
 
+  /** Returns the settings that give member {@code i} the agents {@code lists[i]}. */
+  static ApplicationSpec createAgents(String... lists) {
+    Map<String, String> settings = new HashMap<>(Map.of("default_currency", "EUR"));
+    for (int member = 0; member < lists.length; member++) {
+      settings.put("agents." + member, lists[member]);
+    }
+    return new ApplicationSpec(settings);
+  }
+
+  /** Starts a cluster whose genesis has {@link #AGENTS}. */
+  static GatewayFixture createWithAgents(Path directory)
+      throws IOException, GeneralSecurityException {
+    return new GatewayFixture(
+        FakeCluster.createWithApplication(ProtocolVersion.LATEST, AGENTS),
+        directory,
+        Duration.ofMinutes(1),
+        null);
+  }
+
   /** Blocks until {@code condition} holds, or the test times out. */
   static void waitUntil(Callable<Boolean> condition) throws Exception {
     while (!condition.call()) {
@@ -90,28 +108,16 @@ final class GatewayFixture implements AutoCloseable {
   Gateway startGateway(int member, Path directory, Duration requestTimeout, TlsFiles tls)
       throws IOException {
     return startGateway(
-        member,
-        directory,
-        requestTimeout,
-        tls,
-        PARTICIPANTS,
-        List.of(FakeCluster.getClientSecret(member)));
+        member, directory, requestTimeout, tls, List.of(FakeCluster.getClientSecret(member)));
   }
 
   /** {@code secrets} are the client key's and then any previous ones. */
-  Gateway startGateway(int member, Path directory, Participants participants, Bytes... secrets)
-      throws IOException {
-    return startGateway(
-        member, directory, Duration.ofMinutes(1), null, participants, List.of(secrets));
+  Gateway startGatewayWithKeys(int member, Path directory, Bytes... secrets) throws IOException {
+    return startGateway(member, directory, Duration.ofMinutes(1), null, List.of(secrets));
   }
 
   private Gateway startGateway(
-      int member,
-      Path directory,
-      Duration requestTimeout,
-      TlsFiles tls,
-      Participants participants,
-      List<Bytes> secrets)
+      int member, Path directory, Duration requestTimeout, TlsFiles tls, List<Bytes> secrets)
       throws IOException {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Bytes secret = secrets.getFirst();
@@ -128,8 +134,7 @@ final class GatewayFixture implements AutoCloseable {
             address,
             new InetSocketAddress(address.getAddress(), peerPort),
             tls,
-            Files.exists(rolesFile) ? rolesFile : null,
-            participants),
+            Files.exists(rolesFile) ? rolesFile : null),
         context,
         context.newClient(member, CRYPTO.ed25519().createSigner(secret)),
         secrets,

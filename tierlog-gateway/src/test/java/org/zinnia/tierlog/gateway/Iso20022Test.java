@@ -14,7 +14,6 @@ import static org.zinnia.tierlog.gateway.IsoFiles.readField;
 
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -35,7 +34,7 @@ class Iso20022Test {
 
   @BeforeAll
   static void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
     caller = new HttpCaller(fixture.gateway);
   }
 
@@ -192,8 +191,7 @@ class Iso20022Test {
   void distinguishesARetryFromAConflictAfterRebuildingTheKeyTable(@TempDir Path directory)
       throws Exception {
     String file = createFile("rebuild", createKeyedTransaction("rebuild", ""));
-    try (GatewayFixture own =
-        new GatewayFixture(directory.resolve("first"), Duration.ofMinutes(1), null)) {
+    try (GatewayFixture own = GatewayFixture.createWithAgents(directory.resolve("first"))) {
       var statuses = IsoFiles.postFile(own.gateway, file);
       own.gateway.close();
       try (Gateway rebuilt = own.startGateway(0, directory.resolve("second"))) {

@@ -12,7 +12,6 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +26,7 @@ import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.MessageRecipients;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Bug 17: a message is encrypted for the keys that its banks have when it is sent. */
@@ -39,7 +39,7 @@ class IsoEncryptionTest {
 
   @BeforeEach
   void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
   }
 
   @AfterEach
@@ -109,7 +109,7 @@ class IsoEncryptionTest {
     List<Bytes> earlierKeys = getPayeeKeys();
     replaceKeyAfterSigning();
 
-    Bytes attachment = Transfer.parse(readInstruction("key")).attachment();
+    Bytes attachment = SingleTransfer.tryParse(readInstruction("key")).transfer().attachment();
     assertThat(MessageRecipients.excludesKeys(attachment, earlierKeys)).isFalse();
     assertThat(MessageRecipients.excludesKeys(attachment, getPayeeKeys())).isTrue();
   }

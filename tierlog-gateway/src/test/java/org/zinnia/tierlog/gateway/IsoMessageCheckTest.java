@@ -11,7 +11,6 @@ import static org.zinnia.tierlog.gateway.IsoFiles.formatFeedPath;
 
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,7 @@ class IsoMessageCheckTest {
 
   @BeforeAll
   static void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
   }
 
   @AfterAll

@@ -30,10 +30,10 @@ import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.RetryToken;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.GatewayRecord;
 import org.zinnia.tierlog.gateway.payment.Payments;
 import org.zinnia.tierlog.gateway.payment.RejectionRecord;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
@@ -43,12 +43,14 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
 class IsoRetryTest {
   private static final Bytes NEW_SECRET = FakeCluster.getClientSecret(100);
 
+  private static final ApplicationSpec WITHOUT_PAYEE = GatewayFixture.createAgents("AAAADEFF");
+
   @TempDir Path directory;
   private GatewayFixture fixture;
 
   @BeforeEach
   void startGateway() throws Exception {
-    fixture = new GatewayFixture(directory.resolve("first"), Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory.resolve("first"));
   }
 
   @AfterEach
@@ -196,12 +198,11 @@ class IsoRetryTest {
   @Test
   void neverSettlesATransactionThatAnotherGatewayHasRejected() throws Exception {
     String file = createFile("run", createKeyedTransaction("key", ""));
-    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
-    try (Gateway standby =
-        fixture.startGateway(
-            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+    fixture.cluster.changeApplication(WITHOUT_PAYEE);
+    try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       assertRejected(postFile(standby, file).getFirst(), "RC01", "BBBBFRPP");
     }
+    fixture.cluster.changeApplication(GatewayFixture.AGENTS);
 
     assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "earlier rejection");
     fixture.gateway.close();
@@ -217,18 +218,16 @@ class IsoRetryTest {
 
   /** Bug 19. */
   @Test
-  void repeatsTheFirstStatusAtAGatewayWithAnotherParticipantsFile() throws Exception {
+  void repeatsTheFirstStatusAfterTheDirectoryHasChanged() throws Exception {
     String file =
         createFile(
             "run",
             createKeyedTransaction("removed", ""),
             createKeyedTransaction("moved", "").replace("BBBBFRPP", "AAAADEFF"));
     var first = postFile(fixture.gateway, file);
-    Participants changed = new Participants("EUR", Map.of("AAAADEFF", "0:1"));
+    fixture.cluster.changeApplication(GatewayFixture.createAgents("AAAADEFF=1"));
 
-    try (Gateway standby =
-        fixture.startGateway(
-            0, directory.resolve("standby"), changed, FakeCluster.getClientSecret(0))) {
+    try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       assertThat(postFile(standby, file)).isEqualTo(first);
     }
   }
@@ -256,13 +255,12 @@ class IsoRetryTest {
   @Test
   void reliesOnOneRecordForEachRejectionWithTheSameId() throws Exception {
     String file = createFile("run", createKeyedTransaction("key", ""));
-    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
-    try (Gateway standby =
-        fixture.startGateway(
-            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+    fixture.cluster.changeApplication(WITHOUT_PAYEE);
+    try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       postFile(standby, file);
       postFile(standby, file.replace("Dupont", "Durand"));
     }
+    fixture.cluster.changeApplication(GatewayFixture.AGENTS);
 
     var statuses = postFile(fixture.gateway, file.replace("Dupont", "Martin"));
 
@@ -276,12 +274,11 @@ class IsoRetryTest {
     String file =
         createFile("run", createKeyedTransaction("key", ""))
             .replace("</BICFI>", "</BICFI><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId>");
-    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
-    try (Gateway standby =
-        fixture.startGateway(
-            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+    fixture.cluster.changeApplication(WITHOUT_PAYEE);
+    try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       assertRejected(postFile(standby, file).getFirst(), "RC01", "BBBBFRPP");
     }
+    fixture.cluster.changeApplication(GatewayFixture.AGENTS);
 
     for (String agent :
         List.of(createAgent("InstgAgt", "AAAADEFF"), createAgent("InstdAgt", "BBBBFRPP"))) {
@@ -319,12 +316,11 @@ class IsoRetryTest {
     String file = createFile("run", createKeyedTransaction("key", ""));
     String dated =
         file.replace("<SttlmInf>", "<IntrBkSttlmDt>1970-01-01</IntrBkSttlmDt><SttlmInf>");
-    Participants withoutPayee = new Participants("EUR", Map.of("AAAADEFF", "0:0"));
-    try (Gateway standby =
-        fixture.startGateway(
-            0, directory.resolve("standby"), withoutPayee, FakeCluster.getClientSecret(0))) {
+    fixture.cluster.changeApplication(WITHOUT_PAYEE);
+    try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       assertRejected(postFile(standby, dated).getFirst(), "RC01", "BBBBFRPP");
     }
+    fixture.cluster.changeApplication(GatewayFixture.AGENTS);
 
     assertRejected(postFile(fixture.gateway, file).getFirst(), "RC01", "earlier rejection");
   }
@@ -335,7 +331,8 @@ class IsoRetryTest {
     fixture.close();
     fixture =
         new GatewayFixture(
-            FakeCluster.createWithVersion(ProtocolVersion.ENCRYPTED_RECORDS - 1),
+            FakeCluster.createWithApplication(
+                ProtocolVersion.ENCRYPTED_RECORDS - 1, GatewayFixture.AGENTS),
             directory.resolve("plain"),
             Duration.ofMinutes(1),
             null);
@@ -347,7 +344,7 @@ class IsoRetryTest {
     fixture.connectClient(1).close();
     Path data = directory.resolve("second");
 
-    try (Gateway gateway = fixture.startGateway(0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET)) {
+    try (Gateway gateway = fixture.startGatewayWithKeys(0, data, NEW_SECRET)) {
       // Bug 1153.
       var statuses =
           postFile(
@@ -361,8 +358,7 @@ class IsoRetryTest {
           .contains("--previous-key");
     }
     try (Gateway gateway =
-        fixture.startGateway(
-            0, data, GatewayFixture.PARTICIPANTS, NEW_SECRET, FakeCluster.getClientSecret(0))) {
+        fixture.startGatewayWithKeys(0, data, NEW_SECRET, FakeCluster.getClientSecret(0))) {
       assertRejected(postFile(gateway, other).getFirst(), "AM05", "index");
       assertThat(postFile(gateway, file)).isEqualTo(first);
     }
@@ -441,6 +437,7 @@ class IsoRetryTest {
     FakeCluster cluster = FakeCluster.createWithVersion(2);
     cluster.activateNextVersion();
     cluster.activateNextVersion();
+    cluster.changeApplication(GatewayFixture.AGENTS);
     Path data = directory.resolve("upgraded");
     try (GatewayFixture old = new GatewayFixture(cluster, data, Duration.ofMinutes(1), null)) {
       old.gateway.close();

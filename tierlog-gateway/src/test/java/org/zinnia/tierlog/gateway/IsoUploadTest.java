@@ -10,6 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
+import org.zinnia.tierlog.protocol.ledger.GovernedAgents;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 class IsoUploadTest {
@@ -23,7 +25,8 @@ class IsoUploadTest {
             .getBytes(UTF_8);
     var context =
         new PaymentFile.Context(
-            GatewayFixture.PARTICIPANTS,
+            new AgentDirectory(new GovernedAgents(GatewayFixture.AGENTS.settings())),
+            /* namesAgents= */ true,
             0,
             new MessageCipher(List.of(), () -> null),
             0,

@@ -15,7 +15,6 @@ import static org.zinnia.tierlog.gateway.IsoFiles.readField;
 import com.prowidesoftware.swift.model.mx.dic.PaymentTransaction110;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.stream.IntStream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -35,7 +34,7 @@ class IsoValidationTest {
 
   @BeforeAll
   static void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
     gateway = fixture.gateway;
   }
 

@@ -6,7 +6,6 @@ import static org.zinnia.tierlog.gateway.IsoFiles.createKeyedTransaction;
 import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +47,7 @@ class IsoValueLimitsTest {
 
   @Test
   void settlesEachValueAtItsLimitAndNoneBeyond(@TempDir Path directory) throws Exception {
-    try (GatewayFixture fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null)) {
+    try (GatewayFixture fixture = GatewayFixture.createWithAgents(directory)) {
       assertThat(postFile(fixture.gateway, createCaseFile(false)))
           .extracting(
               status -> status.getTxSts() + status.getStsRsnInf().getFirst().getRsn().getCd())

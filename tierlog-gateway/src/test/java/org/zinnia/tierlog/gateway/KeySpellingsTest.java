@@ -8,7 +8,6 @@ import static org.zinnia.tierlog.gateway.IsoFiles.createTransaction;
 import static org.zinnia.tierlog.gateway.IsoFiles.postFile;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +29,7 @@ class KeySpellingsTest {
 
   @BeforeEach
   void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
     caller = new HttpCaller(fixture.gateway);
   }
 

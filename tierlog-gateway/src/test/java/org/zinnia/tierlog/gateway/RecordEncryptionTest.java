@@ -187,7 +187,7 @@ class RecordEncryptionTest {
   private void startCluster(int protocolVersion) throws Exception {
     fixture =
         new GatewayFixture(
-            FakeCluster.createWithVersion(protocolVersion),
+            FakeCluster.createWithApplication(protocolVersion, GatewayFixture.AGENTS),
             directory.resolve("first"),
             Duration.ofMinutes(1),
             null);
@@ -211,7 +211,7 @@ class RecordEncryptionTest {
     Bytes[] secrets = new Bytes[1 + decryptionSecrets.length];
     secrets[0] = FakeCluster.getClientSecret(0);
     System.arraycopy(decryptionSecrets, 0, secrets, 1, decryptionSecrets.length);
-    return fixture.startGateway(0, directory.resolve(name), GatewayFixture.PARTICIPANTS, secrets);
+    return fixture.startGatewayWithKeys(0, directory.resolve(name), secrets);
   }
 
   private static void assertEarlierRequestsAreKnown(Gateway gateway, long index) {

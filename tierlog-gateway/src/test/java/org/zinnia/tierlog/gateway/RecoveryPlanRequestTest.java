@@ -35,7 +35,7 @@ class RecoveryPlanRequestTest {
 
   @BeforeEach
   void startGateway(@TempDir Path directory) throws Exception {
-    fixture = new GatewayFixture(directory, Duration.ofMinutes(1), null);
+    fixture = GatewayFixture.createWithAgents(directory);
     caller = new HttpCaller(fixture.gateway);
     fixture.cluster.setOutcome(Outcome.INSUFFICIENT_FUNDS);
     fixture.cluster.runBeforeOutcomeReads(

@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.gateway.access.TlsFiles;
 import org.zinnia.tierlog.gateway.v1.GatewayGrpc;
 import org.zinnia.tierlog.gateway.v1.GetBalanceRequest;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A gateway's TLS and roles files, and callers that connect with certificates. */
@@ -87,6 +89,14 @@ final class TlsFixture implements AutoCloseable {
 
   GatewayFixture startGateway() throws Exception {
     return new GatewayFixture(directory.resolve("data"), Duration.ofMinutes(1), files);
+  }
+
+  GatewayFixture startGatewayWithAgents() throws Exception {
+    return new GatewayFixture(
+        FakeCluster.createWithApplication(ProtocolVersion.LATEST, GatewayFixture.AGENTS),
+        directory.resolve("data"),
+        Duration.ofMinutes(1),
+        files);
   }
 
   void writeServer(TestCertificate server) throws IOException {

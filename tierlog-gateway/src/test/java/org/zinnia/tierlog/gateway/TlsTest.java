@@ -278,7 +278,6 @@ class TlsTest {
                       addresses.getLast(),
                       loopback,
                       null,
-                      null,
                       null))
           .hasMessageContaining("is not a loopback address");
     }

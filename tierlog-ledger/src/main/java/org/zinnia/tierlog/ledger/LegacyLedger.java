@@ -210,7 +210,8 @@ final class LegacyLedger {
       }
     }
     // The old outcomes keep their names, also if a jar takes over at once.
-    for (Row row : SchemaTable.encodeRows(SettlementFactory.getSchema())) {
+    for (Row row :
+        SchemaTable.encodeRows(SettlementFactory.getSchema(ProtocolVersion.APPLICATIONS))) {
       state.replaceValue(SchemaTable.TABLE, row.getKey(), row.getValue());
     }
     return state.createSnapshot();

@@ -90,7 +90,7 @@ public final class SettlementLedger implements StateMachine {
       ApplicationSpec spec, int protocolVersion, ApplicationLoader loader) {
     Hash jarSha256 = spec.jarSha256();
     return jarSha256 == null
-        ? new SettlementFactory()
+        ? new SettlementFactory(protocolVersion)
         : loader.loadFactory(jarSha256, protocolVersion);
   }
 

@@ -19,6 +19,7 @@ enum Role {
       "/v1/instructions/{key}",
       "/v1/reservations/{id}",
       "/v1/application",
+      "/v1/agents",
       "/v1/tables/{table}/rows",
       "/v1/tables/{table}/proof",
       "/v1/members/{member}/events",

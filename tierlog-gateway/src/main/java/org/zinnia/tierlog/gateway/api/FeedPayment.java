@@ -8,14 +8,15 @@ import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
 import org.zinnia.tierlog.client.attachment.RecordCipher;
 import org.zinnia.tierlog.gateway.iso20022.MessageCheck;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.LoggedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AgentHistory;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -49,14 +50,14 @@ public record FeedPayment(
       int member,
       ExecutedPayment executed,
       MessageCipher cipher,
-      @Nullable Participants participants,
+      AgentHistory agentHistory,
       @Nullable CurrencyCode defaultCurrency) {
     LogEntry entry = executed.entry();
 
     LoggedRecord logged = cipher.readRecord(entry.instruction());
     Payment payment = logged.findPayment();
     Transfer transfer = payment == null ? executed.transfer() : payment.transfer();
-    CurrencyCode currency = executed.leg() == null ? defaultCurrency : executed.leg().currency();
+    SingleTransfer single = SingleTransfer.tryParse(entry.instruction());
     Optional<Bytes> attachment =
         payment == null ? findOtherAttachment(logged, transfer) : cipher.readAttachment(payment);
     // Another member's post or defunding has a key of that member's choice.
@@ -71,7 +72,16 @@ public record FeedPayment(
         transfer.amount(),
         attachment.orElse(Bytes.EMPTY),
         attachment
-            .map(bytes -> MessageCheck.checkAttachment(transfer, currency, bytes, participants))
+            .map(
+                bytes ->
+                    single == null
+                        ? MessageCheck.NO_MESSAGE
+                        : MessageCheck.checkAttachment(
+                            single,
+                            executed.outcome(),
+                            bytes,
+                            agentHistory.findDirectory(entry.index()),
+                            defaultCurrency))
             .orElse(MessageCheck.UNREADABLE),
         convertExpiry(transfer.expiresAtMs()),
         executed.outcome(),

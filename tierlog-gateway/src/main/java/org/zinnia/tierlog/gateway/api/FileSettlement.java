@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.iso20022.FileTransaction;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.iso20022.PaymentFile;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport;
 import org.zinnia.tierlog.gateway.iso20022.StatusReport.LogResult;
@@ -31,8 +30,11 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /** Settles the transactions of a pacs.008. It blocks. Thread-safe. */
@@ -47,7 +49,7 @@ public final class FileSettlement {
 
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
-  private final Participants participants;
+  private final DirectoryCache directory;
 
   private final EpochChain epochs;
   private final int member;
@@ -60,7 +62,6 @@ public final class FileSettlement {
   private final Duration timeout;
 
   FileSettlement(
-      Participants participants,
       EpochChain epochs,
       int member,
       MessageCipher cipher,
@@ -70,7 +71,7 @@ public final class FileSettlement {
       LogTermGuard termGuard,
       FreshCheckpoints checkpoints,
       Duration timeout) {
-    this.participants = participants;
+    this.directory = new DirectoryCache(client);
 
     this.epochs = epochs;
     this.member = member;
@@ -96,16 +97,9 @@ public final class FileSettlement {
       long expiresAtMs,
       Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
-      long logTimeMs =
-          checkpoints.fetchCheckpoint(System.nanoTime() + timeout.toNanos()).timestampMs();
-      checkCurrency();
+      PaymentFile.Context context = fetchContext(expiresAtMs);
       long configurationNumber = cipher.getConfigurationNumber();
-      PaymentFile file =
-          readFile(
-              input,
-              charset,
-              new PaymentFile.Context(participants, member, cipher, logTimeMs, expiresAtMs),
-              lease);
+      PaymentFile file = readFile(input, charset, context, lease);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Runnable termCheck = termGuard.createTermCheck();
       caller.checkRole();
@@ -139,18 +133,30 @@ public final class FileSettlement {
     }
   }
 
-  /**
-   * A transaction in the file's first currency becomes a plain transfer, which moves the ledger's
-   * default currency.
-   */
-  private void checkCurrency() {
-    String currency = epochs.getLatestEpoch().getDefaultCurrency();
-    if (currency != null && !currency.equalsIgnoreCase(participants.currency())) {
-      throw new ApiException(
-          ApiException.Kind.UNAVAILABLE,
-          "this gateway's participants file has currency %s, expected the ledger's default_currency %s"
-              .formatted(participants.currency(), currency));
+  /** Returns the directory with which a file would now be settled. */
+  public AgentList listAgents() {
+    AgentDirectory agents = fetchContext(Transfer.NO_EXPIRY).directory();
+    if (agents == null) {
+      throw new IllegalArgumentException(
+          "agents need the built-in ledger, but the cluster runs a jar");
     }
+    return AgentList.create(agents, directory.getRowNames());
+  }
+
+  /** Reflects every governance record and every certified outcome from before this call. */
+  private PaymentFile.Context fetchContext(long expiresAtMs) {
+    long deadlineNs = System.nanoTime() + timeout.toNanos();
+    var checkpoint = checkpoints.fetchCheckpoint(deadlineNs);
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    return new PaymentFile.Context(
+        configuration.application().jarSha256() == null
+            ? directory.fetchDirectory(configuration, checkpoint, deadlineNs)
+            : null,
+        configuration.version() >= ProtocolVersion.AGENT_DIRECTORY,
+        member,
+        cipher,
+        checkpoint.timestampMs(),
+        expiresAtMs);
   }
 
   /**
@@ -298,7 +304,7 @@ public final class FileSettlement {
 
   /**
    * An earlier attempt may have paid a key, or may still try to: at another time, or through a
-   * gateway with another participants file. So this first forbids such payments, and then returns a
+   * gateway with an earlier directory. So this first forbids such payments, and then returns a
    * conflict, by position, for each key that is in use.
    */
   private Map<Integer, SubmitResult> finalizeRejections(

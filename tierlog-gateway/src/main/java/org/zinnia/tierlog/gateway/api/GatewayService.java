@@ -21,7 +21,6 @@ import org.zinnia.tierlog.client.StatementReader;
 import org.zinnia.tierlog.client.TierlogClient;
 import org.zinnia.tierlog.gateway.access.Caller;
 import org.zinnia.tierlog.gateway.api.ApiException.Kind;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.FoundPayments;
 import org.zinnia.tierlog.gateway.payment.KeyGap;
 import org.zinnia.tierlog.gateway.payment.KeyedInstruction;
@@ -94,7 +93,7 @@ public final class GatewayService {
   private final PaymentAudit audit;
   private final MessageCipher cipher;
 
-  private final @Nullable FileSettlement files;
+  private final FileSettlement files;
   private final Duration timeout;
   private final LogFeeds feeds;
   private final ApplicationReads application;
@@ -108,7 +107,6 @@ public final class GatewayService {
       GatewayMetrics metrics,
       AuditLog auditLog,
       MessageCipher cipher,
-      @Nullable Participants participants,
       Duration timeout) {
     this.identity = identity;
     this.member = identity.member();
@@ -122,24 +120,21 @@ public final class GatewayService {
     this.auditLog = auditLog;
     this.audit = new PaymentAudit(auditLog);
     this.files =
-        participants == null
-            ? null
-            : new FileSettlement(
-                participants,
-                identity.epochs(),
-                member,
-                cipher,
-                router,
-                audit,
-                client,
-                termGuard,
-                new FreshCheckpoints(floorRefreshes),
-                timeout);
+        new FileSettlement(
+            identity.epochs(),
+            member,
+            cipher,
+            router,
+            audit,
+            client,
+            termGuard,
+            new FreshCheckpoints(floorRefreshes),
+            timeout);
     this.timeout = timeout;
     this.application =
         new ApplicationReads(
             client, identity, new FreshCheckpoints(floorRefreshes), reads, timeout);
-    this.feeds = new LogFeeds(identity, cipher, participants, client, termGuard, timeout);
+    this.feeds = new LogFeeds(identity, cipher, client, termGuard, timeout);
   }
 
   /** Returns why a payment could not be saved or an incoming message read now, or else empty. */
@@ -166,10 +161,6 @@ public final class GatewayService {
   }
 
   public FileSettlement getFileSettlement() {
-    if (files == null) {
-      throw new IllegalArgumentException(
-          "the gateway takes ISO 20022 messages only if it is started with --participants");
-    }
     return files;
   }
 

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.AgentId;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.state.JarInstruction;
 
@@ -32,6 +33,8 @@ public record InstructionFields(
     @Nullable Reserve reserve,
     @Nullable PostReservation postReservation,
     @Nullable VoidReservation voidReservation,
+    @Nullable AssignAgent assignAgent,
+    @Nullable ChooseAgentAccount chooseAgentAccount,
     @Nullable Application application) {
 
   /** The fields of one type of instruction. */
@@ -124,6 +127,28 @@ public record InstructionFields(
     }
   }
 
+  /** See {@link LedgerInstruction.AssignAgent}. A {@code member} of -1 ends the assignment. */
+  public record AssignAgent(@Nullable String agent, @Nullable Integer member) implements Operation {
+    @Override
+    public Encodable toInstruction() {
+      return new LedgerInstruction.AssignAgent(
+          AgentId.parseName(requireField("agent", agent)), requireField("member", member));
+    }
+  }
+
+  /** See {@link LedgerInstruction.ChooseAgentAccount}. */
+  public record ChooseAgentAccount(
+      @Nullable String agent, @Nullable String account, @Nullable String currency)
+      implements Operation {
+    @Override
+    public Encodable toInstruction() {
+      return new LedgerInstruction.ChooseAgentAccount(
+          AgentId.parseName(requireField("agent", agent)),
+          parseAccount("account", account),
+          parseCurrency(currency));
+    }
+  }
+
   /** See {@link JarInstruction}. */
   public record Application(@Nullable Bytes payload, @Nullable String jarSha256)
       implements Operation {
@@ -157,13 +182,15 @@ public record InstructionFields(
                 reserve,
                 postReservation,
                 voidReservation,
+                assignAgent,
+                chooseAgentAccount,
                 application)
             .filter(Objects::nonNull)
             .map(Operation.class::cast)
             .toList();
     Checks.checkArgument(
         operations.size() == 1,
-        "the instruction has %d of the fields open_account, close_account, fund, defund, linked_transfers, reserve, post_reservation, void_reservation and application, expected 1",
+        "the instruction has %d of the fields open_account, close_account, fund, defund, linked_transfers, reserve, post_reservation, void_reservation, assign_agent, choose_agent_account and application, expected 1",
         operations.size());
     return new KeyedInstruction(key, operations.getFirst().toInstruction());
   }

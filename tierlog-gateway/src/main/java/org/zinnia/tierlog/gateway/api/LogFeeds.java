@@ -23,7 +23,6 @@ import org.zinnia.tierlog.client.PaymentFeed;
 import org.zinnia.tierlog.client.StatementLine;
 import org.zinnia.tierlog.client.StatementLineReader;
 import org.zinnia.tierlog.client.TierlogClient;
-import org.zinnia.tierlog.gateway.iso20022.Participants;
 import org.zinnia.tierlog.gateway.payment.LoggedRecord;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.StreamSet;
@@ -31,8 +30,10 @@ import org.zinnia.tierlog.gateway.writer.MemberIdentity;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.ledger.AgentHistory;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.proof.ApplicationHistory;
 import org.zinnia.tierlog.protocol.proof.BlockBounds;
 import org.zinnia.tierlog.protocol.state.FeedCursor;
 
@@ -108,22 +109,22 @@ public final class LogFeeds {
 
   private final MemberIdentity identity;
   private final MessageCipher cipher;
-  private final @Nullable Participants participants;
+
   private final TierlogClient client;
   private final LogTermGuard termGuard;
   private final Duration timeout;
   private final Quota feeds = new Quota(MAX_FEEDS, "followers");
+  private volatile Map.@Nullable Entry<Long, AgentHistory> agentHistoryByConfiguration;
 
   LogFeeds(
       MemberIdentity identity,
       MessageCipher cipher,
-      @Nullable Participants participants,
       TierlogClient client,
       LogTermGuard termGuard,
       Duration timeout) {
     this.identity = identity;
     this.cipher = cipher;
-    this.participants = participants;
+
     this.client = client;
     this.termGuard = termGuard;
     this.timeout = timeout;
@@ -176,13 +177,14 @@ public final class LogFeeds {
         endIndex,
         page -> {
           CurrencyCode defaultCurrency = findDefaultCurrency();
+          AgentHistory agentHistory = getAgentHistory();
           List<FeedPayment> payments =
               page.payments().stream()
                   .filter(payment -> filter.selectsPayment(member, payment))
                   .map(
                       payment ->
                           FeedPayment.fromExecuted(
-                              member, payment, cipher, participants, defaultCurrency))
+                              member, payment, cipher, agentHistory, defaultCurrency))
                   .toList();
           sink.accept(new PaymentPage(payments, page.nextIndex(), page.nextCursor().toString()));
         });
@@ -232,6 +234,17 @@ public final class LogFeeds {
         sink.accept(feed.readNextPage(this::awaitRead));
       }
     }
+  }
+
+  /** Only a governance record changes it, so the feeds share it between two of them. */
+  private AgentHistory getAgentHistory() {
+    long number = identity.getConfiguration().number();
+    Map.Entry<Long, AgentHistory> cached = agentHistoryByConfiguration;
+    if (cached == null || cached.getKey() != number) {
+      cached = Map.entry(number, new AgentHistory(ApplicationHistory.create(identity.epochs())));
+      agentHistoryByConfiguration = cached;
+    }
+    return cached.getValue();
   }
 
   private @Nullable CurrencyCode findDefaultCurrency() {

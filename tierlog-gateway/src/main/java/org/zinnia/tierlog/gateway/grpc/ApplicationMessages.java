@@ -74,6 +74,16 @@ final class ApplicationMessages {
         yield new InstructionFields.VoidReservation(
             voided.hasReservationId() ? voided.getReservationId() : null, voided.getTerm());
       }
+      case ASSIGN_AGENT -> {
+        var assignment = message.getAssignAgent();
+        yield new InstructionFields.AssignAgent(
+            assignment.getAgent(), assignment.hasMember() ? assignment.getMember() : null);
+      }
+      case CHOOSE_AGENT_ACCOUNT -> {
+        var choice = message.getChooseAgentAccount();
+        yield new InstructionFields.ChooseAgentAccount(
+            choice.getAgent(), choice.getAccount(), choice.getCurrency());
+      }
       case APPLICATION -> {
         var application = message.getApplication();
         yield new InstructionFields.Application(

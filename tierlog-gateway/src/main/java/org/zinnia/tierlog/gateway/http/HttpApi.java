@@ -93,6 +93,7 @@ record HttpApi(
               api -> new SubmitApi(api).submitInstructionBatch(),
               SubmitApi.WAIT),
           new Route("POST", "/v1/iso20022", HttpApi::settleFile, EXPIRES_AT),
+          new Route("GET", "/v1/agents", HttpApi::listAgents),
           new Route("POST", "/v1/payment-states", HttpApi::getPayments),
           new Route("GET", "/v1/payments/{key}/receipt", HttpApi::getReceipt, PROVE, OMIT_CHAIN),
           new Route("GET", "/v1/payments/{key}", HttpApi::getPayment),
@@ -166,6 +167,10 @@ record HttpApi(
     service
         .getFileSettlement()
         .settleFile(caller, body, exchange.getCharset(), expiresAtMs, this::sendReport);
+  }
+
+  private void listAgents() {
+    exchange.sendJson(HttpStatus.OK_200, service.getFileSettlement().listAgents());
   }
 
   private void sendReport(StatusReport report) {

@@ -1,13 +1,16 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
-import java.util.Optional;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
+import org.zinnia.tierlog.protocol.ledger.AgentHolder;
+import org.zinnia.tierlog.protocol.ledger.AgentId;
+import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 
 /**
- * A bank, by the names that the participants file may list. An absent name is "".
+ * A bank, by the names that the directory may list. An absent name is "".
  *
  * @param memberId {@code MmbId}, after its clearing system and a colon if the message names one
  */
@@ -24,27 +27,45 @@ record Agent(String bic, String memberId) {
         institution.getChild("BICFI").getText(), prefix + membership.getChild("MmbId").getText());
   }
 
-  AccountId resolveAccount(Participants participants, String currency) throws Rejection {
-    String name = bic.isEmpty() ? memberId : bic;
-    if (name.isEmpty()) {
+  /** Returns null if the directory cannot list its name. It omits an alias that none can hold. */
+  @Nullable AgentId findId() {
+    String name = AgentId.normalizeName(getName());
+    String alias = bic.isEmpty() ? "" : AgentId.normalizeName(memberId);
+    return AgentId.isValidName(name)
+        ? new AgentId(name, AgentId.isValidName(alias) ? alias : "")
+        : null;
+  }
+
+  String getName() {
+    return bic.isEmpty() ? memberId : bic;
+  }
+
+  AgentHolder resolveHolder(AgentDirectory directory) throws Rejection {
+    if (getName().isEmpty()) {
       throw new Rejection(Reason.UNKNOWN_BANK, "an agent has neither BICFI nor MmbId");
     }
-    Optional<AccountId> account = participants.selectCurrency(currency).findAccount(name);
-    if (account.isEmpty()) {
-      throw new Rejection(
-          Reason.UNKNOWN_BANK, "agent " + name + " is not in the participants file");
+    AgentHolder holder = directory.findHolder(AgentId.normalizeName(getName()));
+    if (holder == null) {
+      throw new Rejection(Reason.UNKNOWN_BANK, "agent " + getName() + " is not in the directory");
     }
-    if (namesOtherMember(participants, account.get().member())) {
+    if (namesOtherMember(directory, holder.member())) {
       throw new Rejection(
           Reason.UNKNOWN_BANK, "BICFI " + bic + " and MmbId " + memberId + " name two members");
     }
-    return account.get();
+    return holder;
   }
 
-  boolean namesOtherMember(Participants participants, int member) {
-    return Stream.of(bic, memberId)
-        .filter(name -> !name.isEmpty())
-        .flatMap(name -> participants.findMember(name).stream())
-        .anyMatch(named -> named != member);
+  AccountId resolveAccount(AgentDirectory directory, CurrencyCode currency) throws Rejection {
+    AccountId account = resolveHolder(directory).findAccount(currency);
+    if (account == null) {
+      throw new Rejection(
+          Reason.UNKNOWN_BANK, "agent " + getName() + " has no account in " + currency);
+    }
+    return account;
+  }
+
+  boolean namesOtherMember(AgentDirectory directory, int member) {
+    return directory.isHeldByOther(AgentId.normalizeName(bic), member)
+        || directory.isHeldByOther(AgentId.normalizeName(memberId), member);
   }
 }

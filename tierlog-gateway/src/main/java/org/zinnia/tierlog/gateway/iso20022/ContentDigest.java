@@ -156,7 +156,7 @@ record ContentDigest(Hash content, Hash qualifiedAttributes, @Nullable ContentDi
     /** Version 0.2.0 stored an element's namespace without its outer whitespace. */
     private String digestElementNamespace(String namespace) {
       String stripped = namespace.strip();
-      return stripped.equals(Pacs008Reader.NAMESPACE) ? "" : digestNamespace(stripped);
+      return Pacs008Version.findByNamespace(stripped) != null ? "" : digestNamespace(stripped);
     }
 
     private String digestNamespace(String namespace) {

@@ -69,6 +69,15 @@ final class ElementCopier {
     return xml.toString();
   }
 
+  /**
+   * Like {@link #copyElement}, but keeps its layout and prefixes, for a parent without namespaces.
+   */
+  String copyForeignElement() throws XMLStreamException {
+    xml.setLength(0);
+    appendForeignElement(collectDeclarations(""));
+    return xml.toString();
+  }
+
   private void appendMessageElement(String messageNamespace) throws XMLStreamException {
     if (!isMessageElement(messageNamespace)) {
       appendForeignElement(collectDeclarations(messageNamespace));

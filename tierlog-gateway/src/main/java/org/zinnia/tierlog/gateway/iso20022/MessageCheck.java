@@ -10,17 +10,23 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.PaymentAgents;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Whether an attachment is its transfer's pacs.008. A payer can attach, and encrypt, anything. */
 public enum MessageCheck {
   /** The attachment is no pacs.008. */
   NO_MESSAGE,
-  /** It is a valid pacs.008.001.08 with the transfer's amount, currency, payer and payee. */
+  /**
+   * It is a valid pacs.008 of a supported version, with the transfer's amount, currency, payer and
+   * payee.
+   */
   AGREES,
-  /** Its amount agrees, but it is not valid, or the participants file does not confirm an agent. */
+  /** Its amount agrees, but it is not valid, or nothing confirms an agent. */
   AMOUNT_ONLY,
   /** It has another amount, currency or member, or is ambiguous or malformed. */
   DISAGREES,
@@ -36,26 +42,34 @@ public enum MessageCheck {
   private static final int MAX_CHECKED_CHARS = 4 << 20;
 
   /**
-   * Compares {@code transfer} with its decrypted {@code attachment}. {@code currency} is null for a
-   * plain transfer while the default currency has no name.
+   * Compares {@code payment} with its decrypted {@code attachment}. If it names its agents, the
+   * outcome says whether replicas have confirmed them.
+   *
+   * @param outcome null if it is not proven
+   * @param directory that of the payment's index, for a payment that names no agents
    */
   public static MessageCheck checkAttachment(
-      Transfer transfer,
-      @Nullable CurrencyCode currency,
+      SingleTransfer payment,
+      @Nullable Outcome outcome,
       Bytes attachment,
-      @Nullable Participants participants) {
+      AgentDirectory directory,
+      @Nullable CurrencyCode defaultCurrency) {
     if (!hasPacs008Element(attachment)) {
       return NO_MESSAGE;
     }
+    if (outcome == Outcome.AGENT_MISMATCH) {
+      return DISAGREES;
+    }
     try {
-      if (currency == null) {
-        return compareMessage(
-            transfer,
-            participants == null ? null : participants.currency(),
-            attachment,
-            participants);
-      }
-      return compareMessage(transfer, currency.toString(), attachment, participants);
+      MessageCheck check =
+          compareMessage(
+              payment,
+              payment.currency() == null ? defaultCurrency : payment.currency(),
+              attachment,
+              directory);
+      return check == AGREES && payment.agents() != null && outcome != Outcome.SETTLED
+          ? AMOUNT_ONLY
+          : check;
     } catch (IllegalArgumentException | XMLStreamException _) {
       return DISAGREES;
     }
@@ -81,25 +95,26 @@ public enum MessageCheck {
   }
 
   private static MessageCheck compareMessage(
-      Transfer transfer,
-      @Nullable String expectedCurrency,
+      SingleTransfer payment,
+      @Nullable CurrencyCode expectedCurrency,
       Bytes attachment,
-      @Nullable Participants participants)
+      AgentDirectory directory)
       throws XMLStreamException {
     Pacs008Reader reader = StoredMessage.createReader(attachment);
     String headerXml = reader.readGroupHeader(true);
     long remainingChars =
         Math.min(MAX_CHECKED_CHARS, (long) MAX_EXPANSION * attachment.getLength());
-    ParsedElement header = ParsedElement.parseXml(headerXml);
+    ParsedElement header = ParsedElement.parseXml(headerXml, reader.getVersion());
     GroupTotals totals = new GroupTotals(header);
-    String currency = expectedCurrency;
+    String currency = expectedCurrency == null ? null : expectedCurrency.toString();
     boolean isConfirmed = reader.hasSupportedVersion() && header.error() == null;
     for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
       remainingChars -= headerXml.length() + xml.length();
       if (remainingChars < 0) {
         return DISAGREES;
       }
-      ParsedTransaction parsed = new ParsedTransaction(header, ParsedElement.parseXml(xml));
+      ParsedTransaction parsed =
+          new ParsedTransaction(header, ParsedElement.parseXml(xml, reader.getVersion()));
       String ownCurrency = Ascii.toUpperCase(parsed.getAmount().getCurrency());
       currency = currency == null ? ownCurrency : currency;
       BigDecimal amount = parsed.getAmount().parseDecimal();
@@ -107,18 +122,14 @@ public enum MessageCheck {
           || amount == null
           || amount.signum() <= 0
           || !currency.equals(ownCurrency)
-          || (participants != null
-              && (parsed.getPayer().namesOtherMember(participants, transfer.payer().member())
-                  || parsed
-                      .getPayee()
-                      .namesOtherMember(participants, transfer.payee().member())))) {
+          || namesOtherAgents(parsed, payment, directory)) {
         return DISAGREES;
       }
       totals.addAmount(parsed.getAmount());
       isConfirmed &=
           parsed.transaction().error() == null
-              && hasAccount(parsed.getPayer(), transfer.payer(), currency, participants)
-              && hasAccount(parsed.getPayee(), transfer.payee(), currency, participants);
+              && (payment.agents() != null
+                  || hasAccounts(parsed, payment.transfer(), currency, directory));
     }
     totals.checkCount();
     totals.checkSums();
@@ -126,22 +137,34 @@ public enum MessageCheck {
     BigDecimal sum = totals.getSum();
     if (sum == null
         || reader.hasPaymentInEnvelope()
-        || sum.compareTo(BigDecimal.valueOf(transfer.amount(), Math.max(0, fractionDigits))) != 0) {
+        || sum.compareTo(
+                BigDecimal.valueOf(payment.transfer().amount(), Math.max(0, fractionDigits)))
+            != 0) {
       return DISAGREES;
     }
     return isConfirmed
             && reader.getSupplementaryData().stream()
-                .allMatch(xml -> ParsedElement.parseXml(xml).error() == null)
+                .allMatch(xml -> ParsedElement.parseXml(xml, reader.getVersion()).error() == null)
         ? AGREES
         : AMOUNT_ONLY;
   }
 
-  private static boolean hasAccount(
-      Agent agent, AccountId account, String currency, @Nullable Participants participants) {
+  private static boolean namesOtherAgents(
+      ParsedTransaction parsed, SingleTransfer payment, AgentDirectory directory) {
+    PaymentAgents agents = payment.agents();
+    return agents == null
+        ? parsed.getPayer().namesOtherMember(directory, payment.transfer().payer().member())
+            || parsed.getPayee().namesOtherMember(directory, payment.transfer().payee().member())
+        : !agents.payer().equals(parsed.getPayer().findId())
+            || !agents.payee().equals(parsed.getPayee().findId());
+  }
+
+  private static boolean hasAccounts(
+      ParsedTransaction parsed, Transfer transfer, String currencyText, AgentDirectory directory) {
+    CurrencyCode currency = CurrencyCode.parse(currencyText);
     try {
-      return participants != null
-          && participants.listCurrencies().contains(currency)
-          && agent.resolveAccount(participants, currency).equals(account);
+      return parsed.getPayer().resolveAccount(directory, currency).equals(transfer.payer())
+          && parsed.getPayee().resolveAccount(directory, currency).equals(transfer.payee());
     } catch (Rejection _) {
       return false;
     }

@@ -4,6 +4,7 @@ import static javax.xml.stream.XMLStreamConstants.END_ELEMENT;
 import static javax.xml.stream.XMLStreamConstants.START_ELEMENT;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Utf8;
 import com.google.common.io.CountingInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -12,9 +13,11 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +28,6 @@ import org.zinnia.tierlog.protocol.Checks;
  * {@link ElementCopier} writes it. Not thread-safe.
  */
 final class Pacs008Reader {
-  static final String MESSAGE_NAME = "pacs.008.001.08";
-  static final String NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:" + MESSAGE_NAME;
-
   /** Holds one element of any namespace. */
   static final String ENVELOPE_NAME = "Envlp";
 
@@ -41,6 +41,10 @@ final class Pacs008Reader {
 
   private static final Set<String> PAYMENT_NAMES =
       Set.of("GrpHdr", "CdtTrfTxInf", "IntrBkSttlmAmt");
+
+  /** Matches a start tag in a copy, whose text and attributes have no literal {@code <}. */
+  private static final Pattern PAYMENT_TAG =
+      Pattern.compile("<([^ >:]+:)?(Document|" + String.join("|", PAYMENT_NAMES) + ")[ >]");
 
   /** The parser's fixed buffers. */
   private static final int PARSER_BYTES = 32 << 10;
@@ -57,6 +61,7 @@ final class Pacs008Reader {
   private final @Nullable Charset conflictingCharset;
   private final List<String> supplementaryData = new ArrayList<>();
   private String namespace = "";
+  private @Nullable BusinessHeader businessHeader;
   private long elementOffset;
   private long chargedBytes;
   private boolean hasPaymentInEnvelope;
@@ -119,23 +124,22 @@ final class Pacs008Reader {
         "invalid pacs.008: " + String.valueOf(cause.getMessage()).replaceAll("\\s+", " "), cause);
   }
 
-  /** Returns the namespace of the current element, or "" for that of the message. */
-  static String getForeignNamespace(XMLStreamReader reader) {
-    return NAMESPACE.equals(reader.getNamespaceURI()) ? "" : reader.getNamespaceURI();
-  }
-
   /** Returns whether {@code namespace} is that of any version of pacs.008. */
   static boolean isPacs008Namespace(String namespace) {
     return namespace.startsWith(ANY_VERSION_PREFIX);
   }
 
-  /** Skips any envelope, such as one with a business application header. */
+  /** Skips any envelope, except for its business header. */
   String readGroupHeader(boolean acceptsAnyVersion) throws XMLStreamException {
     checkStructure(skipToDocument(), "there is no element Document");
     namespace = reader.getNamespaceURI();
     checkStructure(
         acceptsAnyVersion ? isPacs008Namespace(namespace) : hasSupportedVersion(),
-        "the namespace of Document is \"" + namespace + "\", expected " + NAMESPACE);
+        "the namespace of Document is \""
+            + namespace
+            + "\", expected "
+            + Pacs008Version.V08.namespace
+            + ", or a version up to 13");
     reader.nextTag();
     checkStartElement("FIToFICstmrCdtTrf");
     copier.enterScope();
@@ -149,8 +153,19 @@ final class Pacs008Reader {
     return hasPaymentInEnvelope;
   }
 
+  /** Returns null if no {@code AppHdr} precedes {@code Document}. */
+  @Nullable BusinessHeader getBusinessHeader() {
+    return businessHeader;
+  }
+
   boolean hasSupportedVersion() {
-    return namespace.equals(NAMESPACE);
+    return Pacs008Version.findByNamespace(namespace) != null;
+  }
+
+  /** Returns the message's version, or for an unsupported one the version to read it with. */
+  Pacs008Version getVersion() {
+    return Objects.requireNonNullElse(
+        Pacs008Version.findByNamespace(namespace), Pacs008Version.V08);
   }
 
   /** Returns null after the last transaction, once the rest of the input has been checked. */
@@ -184,6 +199,8 @@ final class Pacs008Reader {
       int event = reader.next();
       if (event == END_ELEMENT) {
         copier.leaveScope();
+      } else if (event == START_ELEMENT && reader.getLocalName().equals(BusinessHeader.NAME)) {
+        readBusinessHeader();
       } else if (event == START_ELEMENT) {
         copier.enterScope();
         if (reader.getLocalName().equals("Document")) {
@@ -195,9 +212,29 @@ final class Pacs008Reader {
     return false;
   }
 
+  private void readBusinessHeader() throws XMLStreamException {
+    elementOffset = input.getCount();
+    String xml = checkCharset(copier.copyForeignElement());
+    checkRunner.accept(
+        () -> {
+          Checks.checkArgument(
+              businessHeader == null && namespace.isEmpty(),
+              "expected at most one AppHdr, before Document");
+          Checks.checkArgument(
+              !PAYMENT_TAG.matcher(xml).find(),
+              "AppHdr holds an element of a payment, expected it only in Document");
+          Checks.checkRange(
+              "bytes of AppHdr", Utf8.encodedLength(xml), 0, BusinessHeader.MAX_BYTES);
+          businessHeader = new BusinessHeader(xml);
+        });
+  }
+
   private String readElement() throws XMLStreamException {
     elementOffset = input.getCount();
-    String xml = copier.copyElement(namespace);
+    return checkCharset(copier.copyElement(namespace));
+  }
+
+  private String checkCharset(String xml) {
     if (conflictingCharset != null && !isInputAscii) {
       checkRunner.accept(
           () ->

@@ -2,7 +2,6 @@ package org.zinnia.tierlog.gateway.iso20022;
 
 import static javax.xml.XMLConstants.W3C_XML_SCHEMA_NS_URI;
 
-import com.prowidesoftware.swift.model.mx.dic.FIToFICustomerCreditTransferV08;
 import jakarta.xml.bind.JAXBContext;
 import jakarta.xml.bind.JAXBException;
 import jakarta.xml.bind.SchemaOutputResolver;
@@ -12,6 +11,7 @@ import java.lang.reflect.Field;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import javax.xml.transform.Result;
 import javax.xml.transform.dom.DOMResult;
@@ -29,21 +29,23 @@ import org.xml.sax.SAXException;
  * from Prowide's model, which has every name, order, type and code, but no {@link ValueLimits}.
  */
 final class Pacs008Schema {
-  private static final Class<?> MESSAGE_TYPE = FIToFICustomerCreditTransferV08.class;
+
   private static final Map<String, String> MAX_OCCURRENCES =
       Map.of("AdrLine", "7", "RgltryRptg", "10", "RltdRmtInf", "10", "AddtlRmtInf", "3");
-  private static final Schema SCHEMA = createSchema();
+  private static final Map<Pacs008Version, Schema> SCHEMAS = new ConcurrentHashMap<>();
 
   private Pacs008Schema() {}
 
-  static ValidatorHandler createValidator() {
-    return SCHEMA.newValidatorHandler();
+  static ValidatorHandler createValidator(Pacs008Version version) {
+    return SCHEMAS
+        .computeIfAbsent(version, _ -> createSchema(version.modelType))
+        .newValidatorHandler();
   }
 
-  private static Schema createSchema() {
+  private static Schema createSchema(Class<?> messageType) {
     try {
       DOMResult result = new DOMResult(null, "pacs.008.xsd");
-      JAXBContext.newInstance(MESSAGE_TYPE)
+      JAXBContext.newInstance(messageType)
           .generateSchema(
               new SchemaOutputResolver() {
                 @Override
@@ -53,7 +55,7 @@ final class Pacs008Schema {
               });
       Element schema = ((Document) result.getNode()).getDocumentElement();
       for (Element type : findDescendants(schema, "complexType")) {
-        completeType(schema, type);
+        completeType(schema, type, messageType);
       }
       for (Element wildcard : findDescendants(schema, "any")) {
         wildcard.setAttributeNS(null, "namespace", "##any");
@@ -66,10 +68,12 @@ final class Pacs008Schema {
   }
 
   /** JAXB generates a string for a code, a sequence for a choice, and no global element. */
-  private static void completeType(Element schema, Element type) throws ClassNotFoundException {
+  private static void completeType(Element schema, Element type, Class<?> messageType)
+      throws ClassNotFoundException {
     String typeName = type.getAttribute("name");
     boolean isChoice = typeName.endsWith("Choice");
-    Map<String, String> codeTypes = findCodeTypes(typeName);
+    Map<String, String> codeTypes =
+        findCodeTypes(Class.forName(messageType.getPackageName() + "." + typeName));
     for (Element child : findDescendants(type, "element")) {
       String codeType = codeTypes.get(child.getAttribute("name"));
       if (codeType != null) {
@@ -82,7 +86,7 @@ final class Pacs008Schema {
       if (isChoice) {
         child.removeAttribute("minOccurs");
       }
-      if (typeName.equals(MESSAGE_TYPE.getSimpleName())) {
+      if (typeName.equals(messageType.getSimpleName())) {
         child.removeAttribute("minOccurs");
         child.removeAttribute("maxOccurs");
         schema.appendChild(child);
@@ -97,10 +101,9 @@ final class Pacs008Schema {
   }
 
   /** Returns the name of each enumerated type of {@code typeName}'s elements, by element name. */
-  private static Map<String, String> findCodeTypes(String typeName) throws ClassNotFoundException {
+  private static Map<String, String> findCodeTypes(Class<?> type) {
     Map<String, String> codeTypes = new HashMap<>();
-    for (Field field :
-        Class.forName(MESSAGE_TYPE.getPackageName() + "." + typeName).getDeclaredFields()) {
+    for (Field field : type.getDeclaredFields()) {
       if (field.getType().isEnum()) {
         codeTypes.put(
             field.getAnnotation(XmlElement.class).name(), field.getType().getSimpleName());

@@ -84,8 +84,8 @@ record ParsedElement(Node root, ContentDigest digest, @Nullable String error) {
     }
   }
 
-  static ParsedElement parseXml(String xml) {
-    SchemaValidation validation = new SchemaValidation();
+  static ParsedElement parseXml(String xml, Pacs008Version version) {
+    SchemaValidation validation = new SchemaValidation(version);
     ContentDigest.Builder digest = new ContentDigest.Builder(xml.contains(" xmlns:"));
     ArrayDeque<Node> openNodes = new ArrayDeque<>(List.of(new Node("", "")));
     StringBuilder buffer = new StringBuilder();

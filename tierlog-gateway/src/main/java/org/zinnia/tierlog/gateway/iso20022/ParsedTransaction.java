@@ -8,6 +8,7 @@ import org.zinnia.tierlog.gateway.payment.RejectionRecord;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.ledger.AgentId;
 
 /** Selects the elements that decide a payment, from its transaction and its group header. */
 record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
@@ -50,6 +51,20 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
         request.getChild("RjctTm").getText());
   }
 
+  /**
+   * Returns the earlier {@code XpryDtTm} of the transaction and its header, which version 13 has.
+   */
+  long computeStatedExpiryMs() throws Rejection {
+    Node own = transaction.root().getChild("AddtlDtTm").getChild("XpryDtTm");
+    try {
+      return Math.min(
+          SettlementTimes.parseExpiryMs(own.getText()),
+          SettlementTimes.parseExpiryMs(header.root().getChild("XpryDtTm").getText()));
+    } catch (IllegalArgumentException e) {
+      throw new Rejection(Rejection.Reason.INVALID_FORMAT, String.valueOf(e.getMessage()));
+    }
+  }
+
   /** Returns a child of {@code PmtId}, or "". */
   String getIdentifier(String name) {
     return transaction.root().getChild("PmtId").getChild(name).getText();
@@ -68,8 +83,8 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
   private static Hash digestAgents(Agent payer, Agent payee) {
     Encoder encoder = new Encoder();
     for (Agent agent : List.of(payer, payee)) {
-      encoder.writeString(Participants.normalizeAgent(agent.bic()));
-      encoder.writeString(Participants.normalizeAgent(agent.memberId()));
+      encoder.writeString(AgentId.normalizeName(agent.bic()));
+      encoder.writeString(AgentId.normalizeName(agent.memberId()));
     }
     return Hash.compute(encoder.toBytes());
   }

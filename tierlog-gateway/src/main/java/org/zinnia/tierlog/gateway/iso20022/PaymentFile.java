@@ -22,6 +22,7 @@ import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
 import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
 
 /**
  * A whole pacs.008, with each valid transaction compressed and encrypted.
@@ -30,7 +31,11 @@ import org.zinnia.tierlog.protocol.Checks;
  *     may be submitted
  */
 public record PaymentFile(
-    String messageId, List<FileTransaction> transactions, @Nullable String defect) {
+    String messageId,
+    Pacs008Version version,
+    @Nullable BusinessHeader businessHeader,
+    List<FileTransaction> transactions,
+    @Nullable String defect) {
   public static final long MAX_FILE_BYTES = 1 << 30;
   public static final int MAX_MEMORY_BYTES = 384 << 20;
 
@@ -56,12 +61,15 @@ public record PaymentFile(
   /**
    * What decides a file's payments, besides the file.
    *
+   * @param directory null while a jar has replaced the ledger
+   * @param namesAgents whether the protocol version has replicas check the agents
    * @param member the one that pays
    * @param logTimeMs a timestamp that the log has reached, so no payment can settle before it
    * @param expiresAtMs the request's expiry
    */
   public record Context(
-      Participants participants,
+      @Nullable AgentDirectory directory,
+      boolean namesAgents,
       int member,
       MessageCipher cipher,
       long logTimeMs,
@@ -82,11 +90,18 @@ public record PaymentFile(
       Pacs008Reader reader =
           new Pacs008Reader(
               input, charset, Pacs008Reader.MAX_ELEMENT_BYTES, chargeMemory, defect::runCheck);
+      String headerXml = reader.readGroupHeader(false);
       TransactionMapper mapper =
-          new TransactionMapper(context, reader.readGroupHeader(false), defect);
+          new TransactionMapper(
+              context, reader.getVersion(), reader.getBusinessHeader(), headerXml, defect);
       List<FileTransaction> transactions =
           new ChunkedMapping(mapper, chargeMemory, defect).mapAll(reader);
-      return new PaymentFile(mapper.getMessageId(), transactions, defect.getMessage());
+      return new PaymentFile(
+          mapper.getMessageId(),
+          reader.getVersion(),
+          reader.getBusinessHeader(),
+          transactions,
+          defect.getMessage());
     } catch (XMLStreamException e) {
       throw Pacs008Reader.describeFailure(e);
     } catch (IllegalArgumentException e) {
@@ -99,6 +114,8 @@ public record PaymentFile(
   public PaymentFile removeTransactions(Set<Integer> positions) {
     return new PaymentFile(
         messageId,
+        version,
+        businessHeader,
         transactions.stream()
             .filter(transaction -> !positions.contains(transaction.position()))
             .toList(),
@@ -114,11 +131,11 @@ public record PaymentFile(
    * ledger.
    */
   public PaymentFile rejectForApplication(Set<String> keys) {
-    Rejection rejection =
-        new Rejection(
-            Rejection.Reason.FORBIDDEN, "the cluster runs an application jar, expected the ledger");
+    Rejection rejection = Rejection.createForJar();
     return new PaymentFile(
         messageId,
+        version,
+        businessHeader,
         transactions.stream()
             .map(
                 transaction ->
@@ -162,7 +179,7 @@ public record PaymentFile(
       totals.checkCount();
       defect.runCheck(totals::checkSums);
       for (String element : reader.getSupplementaryData()) {
-        defect.runCheck(ParsedElement.parseXml(element)::checkValid);
+        defect.runCheck(ParsedElement.parseXml(element, reader.getVersion())::checkValid);
       }
       if (!reader.getSupplementaryData().isEmpty() && defect.getMessage() == null) {
         addSupplementaryData(reader.getSupplementaryData());
@@ -210,7 +227,8 @@ public record PaymentFile(
 
     private MappedTransaction mapTransaction(int position, String xml) {
       ParsedTransaction parsed =
-          new ParsedTransaction(mapper.getHeader(), ParsedElement.parseXml(xml));
+          new ParsedTransaction(
+              mapper.getHeader(), ParsedElement.parseXml(xml, mapper.getVersion()));
       return new MappedTransaction(
           mapper.mapTransaction(position, xml, parsed), parsed.getAmount().copyValue());
     }

@@ -34,6 +34,11 @@ final class Rejection extends Exception {
     this.reason = reason;
   }
 
+  static Rejection createForJar() {
+    return new Rejection(
+        Reason.FORBIDDEN, "the cluster runs an application jar, expected the ledger");
+  }
+
   /** Bounds a text that quotes the caller's input. */
   static String truncateText(String text) {
     int[] codePoints = text.codePoints().limit(MAX_TEXT_LENGTH).toArray();

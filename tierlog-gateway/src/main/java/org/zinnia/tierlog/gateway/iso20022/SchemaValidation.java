@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import javax.xml.stream.XMLStreamReader;
 import javax.xml.validation.ValidatorHandler;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +15,14 @@ import org.xml.sax.helpers.AttributesImpl;
  * error. Not thread-safe.
  */
 final class SchemaValidation {
-  private static final ThreadLocal<ValidatorHandler> VALIDATOR =
-      ThreadLocal.withInitial(Pacs008Schema::createValidator);
+  private static final ThreadLocal<Map<Pacs008Version, ValidatorHandler>> VALIDATORS =
+      ThreadLocal.withInitial(() -> new EnumMap<>(Pacs008Version.class));
 
   /** Stands for the content of {@code Envlp}: a validator retains each name that it has seen. */
   private static final String ANY_NAME = "any";
 
-  private final ValidatorHandler validator = VALIDATOR.get();
+  private final Pacs008Version version;
+  private final ValidatorHandler validator;
   private final AttributesImpl attributes = new AttributesImpl();
   private final List<String> path = new ArrayList<>();
   private @Nullable String currency;
@@ -30,6 +33,11 @@ final class SchemaValidation {
 
   private String previousSibling = "";
   private @Nullable String error;
+
+  SchemaValidation(Pacs008Version version) {
+    this.version = version;
+    validator = VALIDATORS.get().computeIfAbsent(version, Pacs008Schema::createValidator);
+  }
 
   @Nullable String getError() {
     return error;
@@ -61,7 +69,9 @@ final class SchemaValidation {
             "CDATA",
             reader.getAttributeValue(i));
       }
-      validator.startElement(Pacs008Reader.getForeignNamespace(reader), name, name, attributes);
+      String namespace = reader.getNamespaceURI();
+      validator.startElement(
+          namespace.equals(version.namespace) ? "" : namespace, name, name, attributes);
       envelopeDepth = name.equals(Pacs008Reader.ENVELOPE_NAME) ? depth : 0;
       previousSibling = "";
       path.add(name);
@@ -82,7 +92,7 @@ final class SchemaValidation {
           addText(text);
           validator.endElement("", name, name);
           if (previousSibling.isEmpty()) {
-            String valueError = ValueLimits.findError(path, text, currency);
+            String valueError = ValueLimits.findError(version, path, text, currency);
             if (valueError != null) {
               throw new SAXException(valueError);
             }
@@ -111,6 +121,6 @@ final class SchemaValidation {
   private void recordError(String subject, SAXException cause) {
     String message = String.valueOf(cause.getMessage()).replaceFirst("^cvc-\\S+ ", "");
     error = Rejection.truncateText("element " + subject + ": " + message);
-    VALIDATOR.remove();
+    VALIDATORS.get().remove(version);
   }
 }

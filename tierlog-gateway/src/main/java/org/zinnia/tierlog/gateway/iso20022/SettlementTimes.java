@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
@@ -61,6 +62,19 @@ record SettlementTimes(String date, String fromTime, String rejectTime) {
           .toInstant(offset);
     } catch (DateTimeException e) {
       throw new Rejection(Reason.INVALID_DATE, name + ": " + e.getMessage());
+    }
+  }
+
+  /** Parses an {@code XpryDtTm}, or "" for none. */
+  static long parseExpiryMs(String text) {
+    try {
+      return text.isEmpty()
+          ? Transfer.NO_EXPIRY
+          : Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "XpryDtTm is " + text + ", expected a time with an offset, such as 2030-01-31T17:00:00Z",
+          e);
     }
   }
 }

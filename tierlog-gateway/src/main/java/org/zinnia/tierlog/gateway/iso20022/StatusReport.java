@@ -28,8 +28,10 @@ import org.zinnia.tierlog.protocol.ledger.Outcome;
  * known.
  */
 public final class StatusReport {
+  private static final String MESSAGE_NAME = "pacs.002.001.10";
+  private static final String DECLARATION = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
   private static final String DOCUMENT_START =
-      "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10\">";
+      "<Document xmlns=\"urn:iso:std:iso:20022:tech:xsd:" + MESSAGE_NAME + "\">";
   private static final String SETTLED = "ACSC";
   private static final String REJECTED = "RJCT";
   private static final String UNKNOWN = "PDNG";
@@ -38,6 +40,7 @@ public final class StatusReport {
   private static final int MAX_IDENTIFIER_LENGTH = 35;
 
   private final FIToFIPaymentStatusReportV10 report = new FIToFIPaymentStatusReportV10();
+  private final @Nullable BusinessHeader requestHeader;
 
   /** What the log holds for one transaction. */
   public sealed interface LogResult {}
@@ -62,6 +65,7 @@ public final class StatusReport {
    */
   public StatusReport(
       PaymentFile file, Map<Integer, LogResult> results, Map<Long, Outcome> outcomes) {
+    requestHeader = file.businessHeader();
     Map<Long, Integer> positionsByIndex = new HashMap<>();
     for (FileTransaction transaction : file.transactions()) {
       report.addTxInfAndSts(
@@ -78,7 +82,7 @@ public final class StatusReport {
     report.addOrgnlGrpInfAndSts(
         new OriginalGroupHeader17()
             .setOrgnlMsgId(splitText(file.messageId(), MAX_IDENTIFIER_LENGTH).getFirst())
-            .setOrgnlMsgNmId(Pacs008Reader.MESSAGE_NAME)
+            .setOrgnlMsgNmId(file.version().messageName)
             .setOrgnlNbOfTxs(Integer.toString(totalCount))
             .setGrpSts(
                 unknownCount > 0
@@ -99,10 +103,19 @@ public final class StatusReport {
         .count();
   }
 
+  /** The report has a business header, and so an envelope, only if the request had one. */
   public void writeXml(OutputStream output) throws IOException {
-    output.write(DOCUMENT_START.getBytes(UTF_8));
+    GroupHeader91 group = report.getGrpHdr();
+    String header =
+        requestHeader == null
+            ? ""
+            : BusinessHeader.ENVELOPE_START
+                + requestHeader.createAnswer(group.getMsgId(), MESSAGE_NAME, group.getCreDtTm());
+    output.write((DECLARATION + header + DOCUMENT_START).getBytes(UTF_8));
     IsoXml.writeElement("FIToFIPmtStsRpt", FIToFIPaymentStatusReportV10.class, report, output);
-    output.write("</Document>\n".getBytes(UTF_8));
+    output.write(
+        ("</Document>" + (header.isEmpty() ? "" : BusinessHeader.ENVELOPE_END) + "\n")
+            .getBytes(UTF_8));
   }
 
   /** Returns the reason that reports an outcome other than {@link Outcome#SETTLED}. */
@@ -115,6 +128,7 @@ public final class StatusReport {
           case CURRENCY_MISMATCH, UNKNOWN_CURRENCY -> Reason.WRONG_CURRENCY;
           case WRONG_APPLICATION -> Reason.FORBIDDEN;
           case EXPIRED -> Reason.EXPIRED;
+          case AGENT_MISMATCH -> Reason.UNKNOWN_BANK;
           default -> Reason.NARRATIVE;
         };
     return reason.code;
@@ -193,9 +207,13 @@ public final class StatusReport {
       return;
     }
     String advice =
-        outcome == Outcome.UNREADABLE_MESSAGE
-            ? ": the payee has replaced its keys; send it with a new UETR or TxId"
-            : "";
+        switch (outcome) {
+          case UNREADABLE_MESSAGE ->
+              ": the payee has replaced its keys; send it with a new UETR or TxId";
+          case AGENT_MISMATCH ->
+              ": the directory has changed meanwhile; send it with a new UETR or TxId";
+          default -> "";
+        };
     addReason(status, getReasonCode(outcome), "the outcome is " + outcome.formatName() + advice);
   }
 

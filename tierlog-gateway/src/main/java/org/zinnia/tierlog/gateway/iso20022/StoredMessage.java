@@ -24,11 +24,13 @@ public final class StoredMessage {
       Pacs008Reader storedReader = createReader(message);
       ParsedTransaction stored = readFirstTransaction(storedReader);
       Pacs008Reader reader = new Pacs008Reader(input, null, MAX_ELEMENT_BYTES, _ -> {});
-      ParsedElement header = ParsedElement.parseXml(reader.readGroupHeader(false));
+      ParsedElement header =
+          ParsedElement.parseXml(reader.readGroupHeader(false), reader.getVersion());
       GroupTotals totals = new GroupTotals(header);
       boolean isFound = false;
       for (String xml = reader.readTransaction(); xml != null; xml = reader.readTransaction()) {
-        ParsedTransaction candidate = new ParsedTransaction(header, ParsedElement.parseXml(xml));
+        ParsedTransaction candidate =
+            new ParsedTransaction(header, ParsedElement.parseXml(xml, reader.getVersion()));
         totals.addAmount(candidate.getAmount());
         isFound |=
             candidate.transaction().digest().matchesStored(stored.transaction().digest())
@@ -61,17 +63,18 @@ public final class StoredMessage {
 
   private static ParsedTransaction readFirstTransaction(Pacs008Reader reader)
       throws XMLStreamException {
-    ParsedElement header = ParsedElement.parseXml(reader.readGroupHeader(false));
+    ParsedElement header =
+        ParsedElement.parseXml(reader.readGroupHeader(false), reader.getVersion());
     String xml = reader.readTransaction();
     if (xml == null) {
       throw new XMLStreamException("the payment's message has no transaction");
     }
-    return new ParsedTransaction(header, ParsedElement.parseXml(xml));
+    return new ParsedTransaction(header, ParsedElement.parseXml(xml, reader.getVersion()));
   }
 
   private static List<ContentDigest> digestSupplementaryData(Pacs008Reader reader) {
     return reader.getSupplementaryData().stream()
-        .map(xml -> ParsedElement.parseXml(xml).digest())
+        .map(xml -> ParsedElement.parseXml(xml, reader.getVersion()).digest())
         .map(digest -> new ContentDigest(digest.content(), digest.qualifiedAttributes(), null))
         .toList();
   }

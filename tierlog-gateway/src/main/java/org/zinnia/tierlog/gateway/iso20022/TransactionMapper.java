@@ -1,12 +1,19 @@
 package org.zinnia.tierlog.gateway.iso20022;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.Joiner;
 import com.google.common.base.Utf8;
 import com.prowidesoftware.swift.model.mx.dic.PaymentIdentification7;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.Currency;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.gateway.iso20022.ParsedElement.Node;
 import org.zinnia.tierlog.gateway.iso20022.Rejection.Reason;
@@ -16,7 +23,9 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.PaymentAgents;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** Turns the transactions of one pacs.008 into payments. Thread-safe. */
@@ -25,36 +34,59 @@ final class TransactionMapper {
       Pattern.compile("<(CtrlSum|TtlIntrBkSttlmAmt)\\b[^>]*>[^<]*</\\1>");
   private static final Pattern UETR =
       Pattern.compile("[a-f0-9]{8}-[a-f0-9]{4}-4[a-f0-9]{3}-[89ab][a-f0-9]{3}-[a-f0-9]{12}");
-  private static final String MESSAGE_SUFFIX = "</FIToFICstmrCdtTrf></Document>";
-  private static final int MAX_AMOUNT_DIGITS = 18;
 
-  /** Leaves room in an attachment for any group header and supplementary data. */
+  private static final int MAX_AMOUNT_DIGITS = 18;
+  private static final Map<String, Integer> FRACTION_DIGITS =
+      Currency.availableCurrencies()
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  Currency::getCurrencyCode, Currency::getDefaultFractionDigits));
+
+  /** Leaves room in an attachment for any business header, group header and supplementary data. */
   private static final int MAX_TRANSACTION_BYTES = 768 << 10;
 
   private final PaymentFile.Context context;
+  private final Pacs008Version version;
   private final FileDefect defect;
   private final ParsedElement header;
   private final String messagePrefix;
+  private final String messageSuffix;
 
   /** Throws {@link IllegalArgumentException} if {@code headerXml} has no {@code MsgId}. */
-  TransactionMapper(PaymentFile.Context context, String headerXml, FileDefect defect) {
+  TransactionMapper(
+      PaymentFile.Context context,
+      Pacs008Version version,
+      @Nullable BusinessHeader businessHeader,
+      String headerXml,
+      FileDefect defect) {
     this.context = context;
+    this.version = version;
     this.defect = defect;
     defect.runCheck(
         () ->
             Checks.checkRange(
                 "characters of GrpHdr", headerXml.length(), 0, Pacs008Reader.MAX_SHARED_CHARS));
-    header = ParsedElement.parseXml(headerXml);
+    header = ParsedElement.parseXml(headerXml, version);
     defect.runCheck(header::checkValid);
+    defect.runCheck(
+        () -> SettlementTimes.parseExpiryMs(header.root().getChild("XpryDtTm").getText()));
     Checks.checkArgument(!getMessageId().isEmpty(), "GrpHdr: element MsgId is empty");
+    messageSuffix =
+        "</FIToFICstmrCdtTrf></Document>"
+            + (businessHeader == null ? "" : BusinessHeader.ENVELOPE_END);
     messagePrefix =
-        "<Document xmlns=\""
-            + Pacs008Reader.NAMESPACE
+        (businessHeader == null ? "" : BusinessHeader.ENVELOPE_START + businessHeader.xml())
+            + "<Document xmlns=\""
+            + version.namespace
             + "\"><FIToFICstmrCdtTrf>"
             + GROUP_TOTALS
                 .matcher(headerXml)
                 .replaceAll("")
                 .replaceFirst("<NbOfTxs>[^<]*", "<NbOfTxs>1");
+  }
+
+  Pacs008Version getVersion() {
+    return version;
   }
 
   ParsedElement getHeader() {
@@ -67,10 +99,10 @@ final class TransactionMapper {
 
   /** Returns how many characters each message has besides its transaction. */
   int countSharedChars() {
-    return messagePrefix.length() + MESSAGE_SUFFIX.length();
+    return messagePrefix.length() + messageSuffix.length();
   }
 
-  /** The payment's message is a pacs.008 with the file's group header and this one transaction. */
+  /** The payment's message is a pacs.008 with the file's headers and this one transaction. */
   FileTransaction mapTransaction(int position, String xml, ParsedTransaction parsed) {
     String uetr = parsed.getIdentifier("UETR").toLowerCase(Locale.ROOT);
     String identifier = uetr.isEmpty() ? parsed.getIdentifier("TxId") : uetr;
@@ -105,17 +137,7 @@ final class TransactionMapper {
             "%s is a UUIDv7 that is dated over %d minutes ahead of the log"
                 .formatted(key, DatedKeys.MAX_CLOCK_SKEW.toMinutes()));
       }
-      Participants participants =
-          context.participants().selectCurrency(parsed.getAmount().getCurrency());
-      CurrencyCode currency =
-          participants.currency().equals(context.participants().currency())
-              ? null
-              : CurrencyCode.parse(participants.currency());
-      payment =
-          context
-              .cipher()
-              .encryptPayment(
-                  key, createTransfer(xml, parsed, participants), currency, rejectionId);
+      payment = createPayment(key, xml, parsed, rejectionId);
     } catch (Rejection e) {
       rejection = e;
     }
@@ -151,20 +173,43 @@ final class TransactionMapper {
                 message ->
                     new Encoder()
                         .writeFixedBytes(
-                            message.slice(0, message.getLength() - MESSAGE_SUFFIX.length()))
-                        .writeFixedBytes(Bytes.encodeUtf8(xml + MESSAGE_SUFFIX))
+                            message.slice(0, message.getLength() - messageSuffix.length()))
+                        .writeFixedBytes(Bytes.encodeUtf8(xml + messageSuffix))
                         .toBytes()));
   }
 
   private List<AccountId> findAccounts(ParsedTransaction parsed) {
-    String currency = parsed.getAmount().getCurrency();
     try {
+      CurrencyCode currency = selectCurrency(parsed);
       return List.of(
-          parsed.getPayer().resolveAccount(context.participants(), currency),
-          parsed.getPayee().resolveAccount(context.participants(), currency));
+          parsed.getPayer().resolveAccount(getDirectory(), currency),
+          parsed.getPayee().resolveAccount(getDirectory(), currency));
     } catch (Rejection _) {
       return List.of();
     }
+  }
+
+  private AgentDirectory getDirectory() throws Rejection {
+    AgentDirectory directory = context.directory();
+    if (directory == null) {
+      throw Rejection.createForJar();
+    }
+    return directory;
+  }
+
+  /** Returns the amount's currency if the paying agent has an account in it. */
+  private CurrencyCode selectCurrency(ParsedTransaction parsed) throws Rejection {
+    String code = parsed.getAmount().getCurrency();
+    List<CurrencyCode> currencies =
+        parsed.getPayer().resolveHolder(getDirectory()).listCurrencies();
+    for (CurrencyCode currency : currencies) {
+      if (Ascii.equalsIgnoreCase(currency.toString(), code)) {
+        return currency;
+      }
+    }
+    throw new Rejection(
+        Reason.WRONG_CURRENCY,
+        "Ccy is " + code + ", expected " + Joiner.on(" or ").join(currencies));
   }
 
   private static String checkKey(String key) throws Rejection {
@@ -181,45 +226,58 @@ final class TransactionMapper {
     return StatusReport.isValidIdentifier(identifier) ? identifier : null;
   }
 
-  private Transfer createTransfer(String xml, ParsedTransaction parsed, Participants participants)
+  private Payment createPayment(String key, String xml, ParsedTransaction parsed, Bytes rejectionId)
       throws Rejection {
     SettlementTimes times = parsed.getTimes();
     times.checkStarted(Instant.ofEpochMilli(context.logTimeMs()));
-    AccountId payer =
-        parsed.getPayer().resolveAccount(context.participants(), participants.currency());
+    AgentDirectory directory = getDirectory();
+    CurrencyCode currency = selectCurrency(parsed);
+    AccountId payer = parsed.getPayer().resolveAccount(directory, currency);
     if (payer.member() != context.member()) {
       throw new Rejection(
           Reason.FORBIDDEN,
           "the paying agent has account " + payer + ", expected one of member " + context.member());
     }
-    AccountId payee =
-        parsed.getPayee().resolveAccount(context.participants(), participants.currency());
+    AccountId payee = parsed.getPayee().resolveAccount(directory, currency);
     Transfer transfer =
         new Transfer(
             payer,
             payee,
-            convertAmount(parsed.getAmount(), participants),
-            Bytes.encodeUtf8(messagePrefix + xml + MESSAGE_SUFFIX),
-            Math.clamp(context.expiresAtMs(), 0, times.computeExpiryMs()));
+            convertAmount(parsed.getAmount(), currency),
+            Bytes.encodeUtf8(messagePrefix + xml + messageSuffix),
+            Math.clamp(
+                Math.min(context.expiresAtMs(), parsed.computeStatedExpiryMs()),
+                0,
+                times.computeExpiryMs()));
     if (!context.cipher().canEncryptFor(transfer)) {
       throw new Rejection(
           Reason.UNKNOWN_ACCOUNT,
           "member " + payee.member() + " has not joined, or has no usable client key");
     }
-    return transfer;
+    if (!context.namesAgents()) {
+      boolean isDefault = currency.equals(directory.governed().getDefaultCurrency());
+      return context
+          .cipher()
+          .encryptPayment(key, transfer, isDefault ? null : currency, rejectionId);
+    }
+    return context
+        .cipher()
+        .encryptPayment(key, transfer, currency, rejectionId)
+        .withAgents(
+            new PaymentAgents(
+                requireNonNull(parsed.getPayer().findId()),
+                requireNonNull(parsed.getPayee().findId())));
   }
 
-  private static long convertAmount(Node amount, Participants participants) throws Rejection {
-    if (!participants.currency().equalsIgnoreCase(amount.getCurrency())) {
+  private static long convertAmount(Node amount, CurrencyCode currency) throws Rejection {
+    int fractionDigits = FRACTION_DIGITS.getOrDefault(currency.toString(), -1);
+    if (fractionDigits < 0) {
       throw new Rejection(
           Reason.WRONG_CURRENCY,
-          "Ccy is "
-              + amount.getCurrency()
-              + ", expected "
-              + String.join(" or ", participants.listCurrencies()));
+          "Ccy is " + currency + ", for which ISO 4217 defines no minor unit");
     }
     BigDecimal value = amount.parseDecimal();
-    int fractionDigits = participants.getFractionDigits();
+
     if (value == null
         || value.signum() <= 0
         || value.precision() - value.scale() + fractionDigits > MAX_AMOUNT_DIGITS

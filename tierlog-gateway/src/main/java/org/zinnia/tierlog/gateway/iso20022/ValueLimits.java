@@ -27,6 +27,26 @@ final class ValueLimits {
   /** By the last names of an element's path. The longest match counts. */
   private static final Map<String, Limit> LIMITS = new HashMap<>();
 
+  /** Version 12 has changed these lengths of addresses, contacts and identifiers. */
+  private static final Map<String, Limit> LIMITS_FROM_V12 =
+      Map.of(
+          "StrtNm",
+          createLength(140),
+          "BldgNm",
+          createLength(140),
+          "TwnNm",
+          createLength(140),
+          "TwnLctnNm",
+          createLength(140),
+          "DstrctNm",
+          createLength(140),
+          "EmailAdr",
+          createLength(256),
+          "OrgId/Othr/Id",
+          createLength(256),
+          "PrvtId/Othr/Id",
+          createLength(256));
+
   static {
     addLimit(createLength(3), "ClrSys/Cd");
     addLimit(createLength(4), "Cd Rsn ChanlTp");
@@ -53,6 +73,17 @@ final class ValueLimits {
     addLimit(createPattern("\\+[0-9]{1,3}-[0-9()+-]{1,30}"), "PhneNb MobNb FaxNb");
     addLimit(createDigits(11, 10), "XchgRate Rate");
     addLimit(createDigits(18, 0), "SeqNb");
+
+    // Only versions after 08 have these elements.
+    addLimit(createLength(16), "UnitNb");
+    addLimit(createLength(35), "MndtId Tp/Prtry/Id");
+    addLimit(createLength(70), "MndtRltdInf/Rsn/Prtry");
+    addLimit(createLength(140), "CareOf");
+    addLimit(createLength(2048), "URLAdr");
+    addLimit(CURRENCY, "UnitCcy QtdCcy");
+    addLimit(createPattern("[0-9]{2}"), "PtInTm");
+    addLimit(createDigits(11, 10), "PreAgrdXchgRate");
+    addLimit(createDigits(18, 17), "CntPerPrd");
   }
 
   private ValueLimits() {}
@@ -63,7 +94,8 @@ final class ValueLimits {
    * @param path the names of the open elements, outermost first
    * @param currency the element's attribute {@code Ccy}
    */
-  static @Nullable String findError(List<String> path, String value, @Nullable String currency) {
+  static @Nullable String findError(
+      Pacs008Version version, List<String> path, String value, @Nullable String currency) {
     if (currency != null) {
       return path.getLast().endsWith("IntrBkSttlmAmt") ? null : findAmountError(value, currency);
     }
@@ -73,6 +105,9 @@ final class ValueLimits {
       // Many elements are accounts, and each one's name ends alike.
       suffix = (path.get(i).endsWith("Acct") ? "Acct" : path.get(i)) + suffix;
       limit = LIMITS.getOrDefault(suffix, limit);
+      if (version.compareTo(Pacs008Version.V12) >= 0) {
+        limit = LIMITS_FROM_V12.getOrDefault(suffix, limit);
+      }
       suffix = "/" + suffix;
     }
     return limit == null || limit.test.test(value) ? null : "expected " + limit.description;

@@ -12,6 +12,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.gateway.payment.MessageCipher;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
+import org.zinnia.tierlog.protocol.ledger.GovernedAgents;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
@@ -57,7 +60,7 @@ public final class WarmUpFile {
       </FIToFICstmrCdtTrf></Document>
       """
             .formatted(
-                Pacs008Reader.NAMESPACE,
+                Pacs008Version.V08.namespace,
                 TRANSACTION_COUNT,
                 IntStream.range(0, TRANSACTION_COUNT)
                     .mapToObj(i -> TRANSACTION.replace("NUMBER", Integer.toString(i)))
@@ -67,7 +70,14 @@ public final class WarmUpFile {
             new ByteArrayInputStream(xml.getBytes(UTF_8)),
             null,
             new PaymentFile.Context(
-                new Participants("EUR", Map.of("BANKDEFF", member + ":0")),
+                new AgentDirectory(
+                    new GovernedAgents(
+                        Map.of(
+                            ApplicationSpec.DEFAULT_CURRENCY,
+                            "EUR",
+                            GovernedAgents.SETTING_PREFIX + member,
+                            "BANKDEFF"))),
+                /* namesAgents= */ true,
                 member,
                 cipher,
                 System.currentTimeMillis(),

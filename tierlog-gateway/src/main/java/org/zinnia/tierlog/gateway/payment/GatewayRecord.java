@@ -2,7 +2,6 @@ package org.zinnia.tierlog.gateway.payment;
 
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -11,9 +10,8 @@ import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
-import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
-import org.zinnia.tierlog.protocol.ledger.Leg;
+import org.zinnia.tierlog.protocol.ledger.SingleTransfer;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -187,8 +185,8 @@ public record GatewayRecord(
       }
       Transfer header = Transfer.parseHeader(instruction);
       if (header != null && hasMagicAt(instruction, header.getHeaderBytes())) {
-        Transfer transfer = Transfer.parse(instruction);
-        return Optional.of(decodePayment(transfer, null));
+        return Optional.of(
+            decodePayment(new SingleTransfer(Transfer.parse(instruction), null, null)));
       }
       return Optional.ofNullable(KeyedInstruction.tryParseInstruction(instruction))
           .map(parsed -> decodeInstruction(parsed, instruction));
@@ -227,7 +225,8 @@ public record GatewayRecord(
         null);
   }
 
-  private static GatewayRecord decodePayment(Transfer transfer, @Nullable CurrencyCode currency) {
+  private static GatewayRecord decodePayment(SingleTransfer single) {
+    Transfer transfer = single.transfer();
     Decoder decoder = new Decoder(transfer.attachment());
     Kind kind = readKind(decoder);
     Checks.checkArgument(
@@ -241,9 +240,10 @@ public record GatewayRecord(
         new Payment(
             key,
             transfer.withAttachment(attachment),
-            currency,
+            single.currency(),
             kind == Kind.MESSAGE ? Bytes.EMPTY : null,
-            null);
+            null,
+            single.agents());
     return new GatewayRecord(kind, timestampMs, payment, null, null);
   }
 
@@ -253,14 +253,12 @@ public record GatewayRecord(
     Bytes attachment = bytes.slice(offset, bytes.getLength() - offset);
     Decoder decoder = new Decoder(attachment);
     Kind kind = readKind(decoder);
-    if (kind != Kind.INSTRUCTION
-        && instruction
-            instanceof LedgerInstruction.LinkedTransfers(long expiresAtMs, List<Leg> legs)
-        && legs.size() == 1) {
-      Leg leg = legs.getFirst();
-      return decodePayment(
-          new Transfer(leg.payer(), leg.payee(), leg.amount(), attachment, expiresAtMs),
-          leg.currency());
+    SingleTransfer single =
+        instruction instanceof LedgerInstruction parsed
+            ? SingleTransfer.tryConvert(parsed, bytes)
+            : null;
+    if (kind != Kind.INSTRUCTION && single != null) {
+      return decodePayment(single);
     }
     Checks.checkArgument(kind == Kind.INSTRUCTION, "record kind is %s, expected INSTRUCTION", kind);
     return new GatewayRecord(

@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.client.attachment.AttachmentCipher;
 import org.zinnia.tierlog.client.attachment.RecordCipher;
+import org.zinnia.tierlog.gateway.iso20022.BusinessHeader;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -78,10 +79,11 @@ public final class MessageCipher {
                     new IllegalArgumentException(
                         "the gateway lacks the member's current decryption key"));
     return encryptPayment(
-        payment.idempotencyKey(),
-        payment.transfer().withAttachment(changeMessage.apply(message)),
-        payment.currency(),
-        payment.rejectionId());
+            payment.idempotencyKey(),
+            payment.transfer().withAttachment(changeMessage.apply(message)),
+            payment.currency(),
+            payment.rejectionId())
+        .withAgents(payment.agents());
   }
 
   /** Returns what {@code instruction}, an entry of the log, holds for this member. */
@@ -145,12 +147,26 @@ public final class MessageCipher {
       return logged;
     }
     Bytes digest = readAttachment(logged).map(MessageCipher::digestTransaction).orElse(Bytes.EMPTY);
-    return new Payment(logged.idempotencyKey(), logged.transfer(), logged.currency(), digest, null);
+    return new Payment(
+        logged.idempotencyKey(),
+        logged.transfer(),
+        logged.currency(),
+        digest,
+        null,
+        logged.agents());
   }
 
-  /** Skips the group header, because a transaction may be sent again in another file. */
+  /**
+   * Skips the headers and their envelope, because a transaction may be sent again in another file.
+   */
   private static Bytes digestTransaction(Bytes message) {
-    int offset = Math.max(0, new String(message.toArray(), ISO_8859_1).indexOf(TRANSACTION_TAG));
-    return Payment.digestBytes(message.slice(offset, message.getLength() - offset));
+    String text = new String(message.toArray(), ISO_8859_1);
+    int offset = Math.max(0, text.indexOf(TRANSACTION_TAG));
+    int endOffset =
+        text.length()
+            - (text.endsWith(BusinessHeader.ENVELOPE_END)
+                ? BusinessHeader.ENVELOPE_END.length()
+                : 0);
+    return Payment.digestBytes(message.slice(offset, endOffset - offset));
   }
 }

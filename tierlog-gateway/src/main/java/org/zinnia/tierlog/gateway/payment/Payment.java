@@ -9,6 +9,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
 import org.zinnia.tierlog.protocol.ledger.Leg;
+import org.zinnia.tierlog.protocol.ledger.PaymentAgents;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /**
@@ -19,13 +20,15 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
  *     of the transaction, or empty if the message has not been decrypted.
  * @param rejectionId of the {@link RejectionRecord} that would forbid this payment, if there can be
  *     one
+ * @param agents present, with {@code currency}, if replicas check the accounts against them
  */
 public record Payment(
     String idempotencyKey,
     Transfer transfer,
     @Nullable CurrencyCode currency,
     @Nullable Bytes messageDigest,
-    @Nullable Bytes rejectionId)
+    @Nullable Bytes rejectionId,
+    @Nullable PaymentAgents agents)
     implements KeyedRecord {
   public static final int MAX_KEY_LENGTH = 128;
 
@@ -40,8 +43,22 @@ public record Payment(
         "attachment size in bytes", transfer.attachment().getLength(), 0, MAX_ATTACHMENT_BYTES);
   }
 
+  /** Creates a payment that names no agents. */
+  public Payment(
+      String idempotencyKey,
+      Transfer transfer,
+      @Nullable CurrencyCode currency,
+      @Nullable Bytes messageDigest,
+      @Nullable Bytes rejectionId) {
+    this(idempotencyKey, transfer, currency, messageDigest, rejectionId, null);
+  }
+
   public Payment(String idempotencyKey, Transfer transfer) {
     this(idempotencyKey, transfer, null, null, null);
+  }
+
+  public Payment withAgents(@Nullable PaymentAgents otherAgents) {
+    return new Payment(idempotencyKey, transfer, currency, messageDigest, rejectionId, otherAgents);
   }
 
   /** Returns the ledger's instruction: a plain transfer, or one leg if it names a currency. */
@@ -51,7 +68,10 @@ public record Payment(
     }
     Leg leg = new Leg(transfer.payer(), transfer.payee(), transfer.amount(), currency);
     return new Encoder(LedgerInstruction.LinkedTransfers.SINGLE_LEG_BYTES + attachment.getLength())
-        .write(new LedgerInstruction.LinkedTransfers(transfer.expiresAtMs(), List.of(leg)))
+        .write(
+            agents == null
+                ? new LedgerInstruction.LinkedTransfers(transfer.expiresAtMs(), List.of(leg))
+                : new LedgerInstruction.AgentPayment(transfer.expiresAtMs(), leg, agents))
         .writeFixedBytes(attachment)
         .toBytes();
   }
@@ -96,9 +116,14 @@ public record Payment(
     if (messageDigest == null) {
       return digestBytes(encodeInstruction(transfer.attachment()));
     }
-    // Each retry has another ciphertext. No transfer starts with the zero byte.
+    // Each retry has another ciphertext, and may follow the activation of agents. No transfer
+    // starts
+    // with the zero byte.
     Bytes header =
-        new Encoder().writeByte(0).writeFixedBytes(encodeInstruction(Bytes.EMPTY)).toBytes();
+        new Encoder()
+            .writeByte(0)
+            .writeFixedBytes(withAgents(null).encodeInstruction(Bytes.EMPTY))
+            .toBytes();
     return digestBytes(
         new Encoder(2 * DIGEST_BYTES)
             .writeFixedBytes(digestBytes(header))

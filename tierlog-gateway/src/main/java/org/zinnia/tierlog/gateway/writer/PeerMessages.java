@@ -24,6 +24,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.PaymentAgents;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 
 /** The encoding of the calls between a standby and the writer. */
@@ -62,6 +63,7 @@ final class PeerMessages {
           encoder
               .writeBoolean(true)
               .writeOptional(payment.currency())
+              .writeOptional(payment.agents())
               .writeBytes(payment.transfer().toBytes())
               .writeBytes(
                   new Encoder()
@@ -86,6 +88,7 @@ final class PeerMessages {
               KeyedInstruction.tryParseInstruction(decoder.readBytes(MAX_MESSAGE_BYTES))));
     }
     CurrencyCode currency = decoder.readOptional(CurrencyCode::decode);
+    PaymentAgents agents = decoder.readOptional(PaymentAgents::decode);
     Transfer transfer = Transfer.parse(decoder.readBytes(MAX_MESSAGE_BYTES));
     Bytes digests = decoder.readBytes(Payment.DIGEST_BYTES + RejectionRecord.ID_BYTES);
     return new Payment(
@@ -95,7 +98,8 @@ final class PeerMessages {
         digests.isEmpty() ? null : digests.slice(0, Payment.DIGEST_BYTES),
         digests.getLength() <= Payment.DIGEST_BYTES
             ? null
-            : digests.slice(Payment.DIGEST_BYTES, RejectionRecord.ID_BYTES));
+            : digests.slice(Payment.DIGEST_BYTES, RejectionRecord.ID_BYTES),
+        agents);
   }
 
   static void encodeResult(Encoder encoder, SubmitResult result) {

@@ -33,7 +33,7 @@ class Pacs008ReaderTest {
       throws XMLStreamException {
     StringBuilder xml =
         new StringBuilder(
-            "<Document xmlns='" + Pacs008Reader.NAMESPACE + "'><FIToFICstmrCdtTrf><GrpHdr/>");
+            "<Document xmlns='" + Pacs008Version.V08.namespace + "'><FIToFICstmrCdtTrf><GrpHdr/>");
     for (int i = 0; i < NAME_COUNT; i++) {
       xml.append(template.replace("NAME", "n".repeat(NAME_CHARS) + (i % distinctNameCount)));
     }

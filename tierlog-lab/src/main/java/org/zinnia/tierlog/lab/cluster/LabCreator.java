@@ -154,7 +154,7 @@ public final class LabCreator {
     GenesisFile.write(
         root.resolve(LabDirectory.GENESIS_FILE),
         new Genesis("lab", seed, committeeCount, parameters, members)
-            .withApplication(application.createSpec()));
+            .withApplication(application.createSpec(memberCount)));
     if (application.jar() != null) {
       ApplicationDirectory.resolveBeside(root.resolve(LabDirectory.GENESIS_FILE))
           .installJar(application.jar());

@@ -69,16 +69,20 @@ public record LabOptions(
         accountsPerMember,
         genesis.members().getFirst().accountCount());
     if (application != null) {
+      ApplicationSpec requested = application.createSpec(genesis.members().size());
       ApplicationSpec pinned = Configuration.createFirst(genesis).application();
       checkOption(
           lab,
           "--application",
-          application.jar() == null ? null : application.createSpec().formatJar(),
+          application.jar() == null ? null : requested.formatJar(),
           pinned.formatJar());
       checkOption(
           lab,
           "--app-setting",
-          application.settings().isEmpty() ? null : application.settings(),
+          // A lab from before the directory of agents has only the given settings.
+          application.settings().isEmpty() || application.settings().equals(pinned.settings())
+              ? null
+              : requested.settings(),
           pinned.settings());
     }
     checkOption(lab, "--cores-per-replica", coresPerReplica, settings.coresPerReplica());

@@ -1,7 +1,9 @@
 package org.zinnia.tierlog.protocol.ledger;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Limits;
 
 /**
@@ -48,13 +50,45 @@ final class LedgerEncoding {
     BitSet payingMembers = new BitSet();
     for (int index = 0; index < legCount; index++) {
       int payingMember = in.getInt(in.position());
-      boolean hasValidPayer = skipAccount(in);
-      if (!(hasValidPayer && skipAccount(in) && skipAmount(in) && skipCurrency(in))) {
+      if (!skipLeg(in)) {
         return false;
       }
       payingMembers.set(payingMember);
     }
     return payingMembers.cardinality() <= maxPayingMemberCount;
+  }
+
+  static boolean skipLeg(ByteBuffer in) {
+    boolean hasValidPayer = skipAccount(in);
+    return hasValidPayer && skipAccount(in) && skipAmount(in) && skipCurrency(in);
+  }
+
+  static boolean skipAgent(ByteBuffer in) {
+    if (!skipAgentName(in)) {
+      return false;
+    }
+    String alias = readName(in);
+    return alias != null && (alias.isEmpty() || AgentId.isValidName(alias));
+  }
+
+  static boolean skipAgentName(ByteBuffer in) {
+    String name = readName(in);
+    return name != null && AgentId.isValidName(name);
+  }
+
+  static boolean skipHolder(ByteBuffer in) {
+    int member = in.remaining() >= Integer.BYTES ? in.getInt() : Limits.MAX_MEMBERS;
+    return member >= AgentRow.NO_MEMBER && member < Limits.MAX_MEMBERS;
+  }
+
+  private static @Nullable String readName(ByteBuffer in) {
+    int length = in.remaining() >= Integer.BYTES ? in.getInt() : -1;
+    if (length < 0 || length > Math.min(AgentId.MAX_NAME_LENGTH, in.remaining())) {
+      return null;
+    }
+    byte[] name = new byte[length];
+    in.get(name);
+    return new String(name, StandardCharsets.ISO_8859_1);
   }
 
   private static boolean skipLong(ByteBuffer in, long min, long max) {

@@ -1,9 +1,13 @@
 package org.zinnia.tierlog.protocol.ledger;
 
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAccount;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAgent;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAgentName;
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipAmount;
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipCurrency;
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipExpiry;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipHolder;
+import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipLeg;
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipLegs;
 import static org.zinnia.tierlog.protocol.ledger.LedgerEncoding.skipReservationId;
 
@@ -80,6 +84,15 @@ public sealed interface LedgerInstruction extends Encodable {
               in.readLong(), Leg.decodeList(in), parseTerm(instruction, in.getOffset()));
       case VoidReservation.KIND ->
           new VoidReservation(in.readLong(), parseTerm(instruction, in.getOffset()));
+      case AgentPayment.KIND ->
+          new AgentPayment(in.readLong(), Leg.decode(in), PaymentAgents.decode(in));
+      case AssignAgent.KIND ->
+          new AssignAgent(in.readString(AgentId.MAX_NAME_LENGTH), in.readInt());
+      case ChooseAgentAccount.KIND ->
+          new ChooseAgentAccount(
+              in.readString(AgentId.MAX_NAME_LENGTH),
+              AccountId.decode(in),
+              CurrencyCode.decode(in));
       default -> null;
     };
   }
@@ -93,6 +106,9 @@ public sealed interface LedgerInstruction extends Encodable {
       case Reserve.KIND -> skipExpiry(in) && skipLegs(in, Reserve.MAX_PAYING_MEMBER_COUNT);
       case PostReservation.KIND -> skipReservationId(in) && skipLegs(in, Leg.MAX_COUNT);
       case VoidReservation.KIND -> skipReservationId(in);
+      case AgentPayment.KIND -> skipExpiry(in) && skipLeg(in) && skipAgent(in) && skipAgent(in);
+      case AssignAgent.KIND -> skipAgentName(in) && skipHolder(in);
+      case ChooseAgentAccount.KIND -> skipAgentName(in) && skipAccount(in) && skipCurrency(in);
       default -> false;
     };
   }
@@ -108,6 +124,10 @@ public sealed interface LedgerInstruction extends Encodable {
     int offset = LEGS_OFFSET;
     if (kind <= Defund.KIND) {
       prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(fieldsOffset));
+    } else if (kind == AgentPayment.KIND && instruction.limit() >= LEGS_OFFSET + Leg.BYTES) {
+      prefetcher.prefetchRow(LedgerTables.ACCOUNTS, instruction.getLong(fieldsOffset + Long.BYTES));
+      prefetcher.prefetchRow(
+          LedgerTables.ACCOUNTS, instruction.getLong(fieldsOffset + 2 * Long.BYTES));
     } else if (kind <= PostReservation.KIND && offset < instruction.limit()) {
       int legCount = Math.clamp(instruction.getInt(offset - Integer.BYTES), 0, Leg.MAX_COUNT);
       int endOffset = Math.min(instruction.limit(), offset + legCount * Leg.BYTES);
@@ -309,6 +329,70 @@ public sealed interface LedgerInstruction extends Encodable {
     public void encode(Encoder encoder) {
       writeHeader(encoder, KIND).writeLong(reservationId);
       writeTerm(encoder, term);
+    }
+  }
+
+  /**
+   * Settles one leg if the directory gives both agents its accounts. The signing member pays it.
+   * This and the next two kinds need {@link ProtocolVersion#AGENT_DIRECTORY}.
+   *
+   * @param expiresAtMs as in a {@link Transfer}
+   */
+  record AgentPayment(long expiresAtMs, Leg leg, PaymentAgents agents)
+      implements LedgerInstruction {
+    private static final int KIND = 8;
+
+    public AgentPayment {
+      Checks.checkRange("expiresAtMs", expiresAtMs, 0, Transfer.NO_EXPIRY);
+    }
+
+    @Override
+    public List<Leg> listSettledLegs(int signingMember) {
+      return List.of(leg);
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeLong(expiresAtMs).write(leg).write(agents);
+    }
+  }
+
+  /**
+   * Assigns an agent that governance has not assigned. The operator signs it.
+   *
+   * @param agent a result of {@link AgentId#parseName}
+   * @param member its new holder, or {@link AgentRow#NO_MEMBER} to end the assignment
+   */
+  record AssignAgent(String agent, int member) implements LedgerInstruction {
+    private static final int KIND = 9;
+
+    public AssignAgent {
+      AgentId.checkName(agent);
+      Checks.checkRange("member", member, AgentRow.NO_MEMBER, Limits.MAX_MEMBERS - 1);
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeString(agent).writeInt(member);
+    }
+  }
+
+  /**
+   * Selects the account in which an agent of the signing member settles {@code currency}.
+   *
+   * @param agent a result of {@link AgentId#parseName}
+   */
+  record ChooseAgentAccount(String agent, AccountId account, CurrencyCode currency)
+      implements LedgerInstruction {
+    private static final int KIND = 10;
+
+    public ChooseAgentAccount {
+      AgentId.checkName(agent);
+    }
+
+    @Override
+    public void encode(Encoder encoder) {
+      writeHeader(encoder, KIND).writeString(agent).write(account).write(currency);
     }
   }
 }

@@ -1,6 +1,8 @@
 package org.zinnia.tierlog.protocol.ledger;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Table;
@@ -37,6 +39,21 @@ public final class LedgerTables {
    */
   public static final long FIRST_MEMBER_TOTAL_KEY = 256;
 
+  /** Under this key, {@link #TOTALS} has the number of rows in {@link #AGENTS}. */
+  public static final long AGENT_COUNT_KEY = 2;
+
+  /** Under this key, {@link #TOTALS} has the highest {@link AgentRow#revision}. */
+  public static final long AGENT_REVISION_KEY = 3;
+
+  /** From {@link #createAgentKey} to an {@link AgentRow}. */
+  public static final Table AGENTS = new Table(200, "agents", AgentId.MAX_NAME_LENGTH + 1);
+
+  /**
+   * The rows of {@link #AGENTS} by their revision, so that one query returns what has changed since
+   * an earlier one.
+   */
+  public static final Table AGENT_CHANGES = new Table(201, "agent_changes", Long.BYTES);
+
   /** Reservations that expire within one such interval share pages of {@link #EXPIRIES}. */
   public static final int EXPIRY_INTERVAL_MS = 1000;
 
@@ -54,12 +71,19 @@ public final class LedgerTables {
         EXPIRIES,
         MEMBERS,
         DEFAULT_CURRENCY,
-        TOTALS);
+        TOTALS,
+        AGENTS,
+        AGENT_CHANGES);
   }
 
   /** Returns the encoding of an {@link AccountId}, as one integer. */
   public static long createAccountKey(int member, int index) {
     return ((long) member << Integer.SIZE) | Integer.toUnsignedLong(index);
+  }
+
+  /** Pads a valid name with zeros. */
+  public static byte[] createAgentKey(String name) {
+    return Arrays.copyOf(name.getBytes(StandardCharsets.US_ASCII), AGENTS.keyBytes());
   }
 
   public static byte[] createReservationKey(long reservationId) {

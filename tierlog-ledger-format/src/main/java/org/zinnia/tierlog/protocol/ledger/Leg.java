@@ -24,14 +24,12 @@ public record Leg(AccountId payer, AccountId payee, long amount, CurrencyCode cu
   }
 
   static List<Leg> decodeList(Decoder decoder) {
-    return decoder.readList(
-        MAX_COUNT,
-        in ->
-            new Leg(
-                AccountId.decode(in),
-                AccountId.decode(in),
-                in.readLong(),
-                CurrencyCode.decode(in)));
+    return decoder.readList(MAX_COUNT, Leg::decode);
+  }
+
+  static Leg decode(Decoder in) {
+    return new Leg(
+        AccountId.decode(in), AccountId.decode(in), in.readLong(), CurrencyCode.decode(in));
   }
 
   static List<Leg> copyList(List<Leg> legs) {

@@ -56,6 +56,17 @@ public enum Outcome {
   NOT_PARTY(29),
   /** It would exceed a limit on a member's accounts or reserved legs, or on a reserved amount. */
   LIMIT_EXCEEDED(30),
+
+  /** The operator has assigned an agent, or its member has chosen an account for it. */
+  AGENT_UPDATED(200),
+
+  /** The directory does not give an agent the member or the account that the instruction names. */
+  AGENT_MISMATCH(201),
+
+  NOT_OPERATOR(202),
+
+  /** Governance has assigned the agent, so the operator cannot. */
+  AGENT_GOVERNED(203),
   /** It was signed for another application than the one that ran at its index. */
   WRONG_APPLICATION(254),
   /** The application threw an exception, and the instruction's writes were rolled back. */
@@ -108,7 +119,7 @@ public enum Outcome {
   /** Returns whether the instruction has had no effect. */
   public boolean isRejection() {
     return switch (this) {
-      case SETTLED, OPENED, CLOSED, RESERVED, VOIDED -> false;
+      case SETTLED, OPENED, CLOSED, RESERVED, VOIDED, AGENT_UPDATED -> false;
       default -> true;
     };
   }

@@ -31,7 +31,14 @@ class LedgerEncodingTest {
         new LedgerInstruction.LinkedTransfers(0, Collections.nCopies(Leg.MAX_COUNT, leg)),
         new LedgerInstruction.Reserve(Transfer.NO_EXPIRY, legs),
         new LedgerInstruction.PostReservation(0, legs),
-        new LedgerInstruction.VoidReservation(0));
+        new LedgerInstruction.VoidReservation(0),
+        new LedgerInstruction.AgentPayment(
+            0,
+            leg,
+            new PaymentAgents(new AgentId("AAAADEFFXXY", ""), new AgentId("B", "CHSIC:2 0"))),
+        new LedgerInstruction.AssignAgent("A", AgentRow.NO_MEMBER),
+        new LedgerInstruction.ChooseAgentAccount(
+            "A".repeat(AgentId.MAX_NAME_LENGTH), ACCOUNT, EUR));
   }
 
   @ParameterizedTest
@@ -86,6 +93,13 @@ class LedgerEncodingTest {
         case 5 -> new LedgerInstruction.Reserve(in.readLong(), Leg.decodeList(in));
         case 6 -> new LedgerInstruction.PostReservation(in.readLong(), Leg.decodeList(in));
         case 7 -> new LedgerInstruction.VoidReservation(in.readLong());
+        case 8 ->
+            new LedgerInstruction.AgentPayment(
+                in.readLong(), Leg.decode(in), PaymentAgents.decode(in));
+        case 9 -> new LedgerInstruction.AssignAgent(in.readString(1000), in.readInt());
+        case 10 ->
+            new LedgerInstruction.ChooseAgentAccount(
+                in.readString(1000), AccountId.decode(in), CurrencyCode.decode(in));
         default -> null;
       };
     } catch (DecodeException | IllegalArgumentException _) {

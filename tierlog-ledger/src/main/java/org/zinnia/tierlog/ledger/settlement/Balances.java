@@ -80,22 +80,26 @@ final class Balances {
     for (Leg leg : legs) {
       Outcome outcome = checkLeg(state, leg);
       if (outcome == null) {
-        long payerKey = createKey(leg.payer());
-        long payeeKey = createKey(leg.payee());
-        outcome =
-            moveAmount(
-                state,
-                payerKey,
-                readAccount(state, payerKey),
-                payeeKey,
-                readAccount(state, payeeKey),
-                leg.amount());
+        outcome = settleCheckedLeg(state, leg);
       }
       if (outcome != Outcome.SETTLED) {
         return outcome;
       }
     }
     return Outcome.SETTLED;
+  }
+
+  /** Executes a leg that {@link #checkLeg} has accepted. */
+  static Outcome settleCheckedLeg(State state, Leg leg) {
+    long payerKey = createKey(leg.payer());
+    long payeeKey = createKey(leg.payee());
+    return moveAmount(
+        state,
+        payerKey,
+        readAccount(state, payerKey),
+        payeeKey,
+        readAccount(state, payeeKey),
+        leg.amount());
   }
 
   static Outcome moveAmount(

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.ledger.settlement;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.zinnia.tierlog.application.BlockContext;
 import org.zinnia.tierlog.application.EventType;
 import org.zinnia.tierlog.protocol.ledger.LedgerEventTypes;
@@ -22,6 +23,14 @@ final class LedgerEvents {
     if (secondMember != firstMember) {
       context.emitEvent(secondMember, LedgerEventTypes.EXECUTED, NO_PAYLOAD);
     }
+  }
+
+  /** Skips a member that is negative or repeated. */
+  static void emitExecuted(BlockContext context, int signer, int secondMember, int thirdMember) {
+    IntStream.of(signer, secondMember, thirdMember)
+        .filter(member -> member >= 0)
+        .distinct()
+        .forEach(member -> context.emitEvent(member, LedgerEventTypes.EXECUTED, NO_PAYLOAD));
   }
 
   static void emitExecuted(BlockContext context, List<Leg> legs) {

@@ -10,7 +10,9 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
+import org.zinnia.tierlog.protocol.ledger.AgentHolder;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
+import org.zinnia.tierlog.protocol.ledger.GovernedAgents;
 
 /**
  * The ledger's view of the application settings. An invalid setting is ignored and listed in {@link
@@ -20,13 +22,16 @@ final class LedgerSettings {
   static final String DEFAULT_CURRENCY = ApplicationSpec.DEFAULT_CURRENCY;
 
   private static final String ISSUER_PREFIX = "issuer.";
+  private static final String OPERATOR = "operator";
   private static final String MAX_ACCOUNTS = "max_accounts_per_member";
   private static final String MAX_RESERVED_LEGS = "max_reserved_legs_per_member";
 
   private final Map<CurrencyCode, Integer> issuers = new HashMap<>();
   private final List<String> errors = new ArrayList<>();
   private final int activeMemberCount;
+  private final GovernedAgents agents;
   private @Nullable CurrencyCode defaultCurrency;
+  private @Nullable Integer operator;
   private int maxAccountCount = 1 << 16;
   private int maxReservedLegCount = 1 << 14;
 
@@ -40,6 +45,23 @@ final class LedgerSettings {
         errors.add("setting " + setting.getKey() + ": " + e.getMessage());
       }
     }
+    agents = new GovernedAgents(configuration.settings());
+    errors.addAll(agents.listErrors());
+    agents.getHolders().values().stream()
+        .map(AgentHolder::member)
+        .filter(member -> member >= configuration.members().size())
+        .distinct()
+        .sorted()
+        .forEach(
+            member ->
+                errors.add(
+                    "setting "
+                        + GovernedAgents.SETTING_PREFIX
+                        + member
+                        + ": there is no such member"));
+    if (defaultCurrency == null && operator != null) {
+      errors.add("an operator needs the setting " + DEFAULT_CURRENCY);
+    }
     if (defaultCurrency == null && !issuers.isEmpty()) {
       errors.add("an issuer needs the setting " + DEFAULT_CURRENCY);
     }
@@ -50,14 +72,18 @@ final class LedgerSettings {
       case DEFAULT_CURRENCY -> defaultCurrency = CurrencyCode.parse(value);
       case MAX_ACCOUNTS -> maxAccountCount = parseLimit(value, LedgerTotal.OPENED_ACCOUNTS);
       case MAX_RESERVED_LEGS -> maxReservedLegCount = parseLimit(value, LedgerTotal.RESERVED_LEGS);
+      case OPERATOR -> operator = parseInteger(value, memberCount - 1);
+      case String other when other.startsWith(GovernedAgents.SETTING_PREFIX) -> {}
       default -> {
         Checks.checkArgument(
             name.matches(Pattern.quote(ISSUER_PREFIX) + "[A-Z]{3}"),
-            "the name is unknown, expected %s, %s, %s, or one like %sEUR",
+            "the name is unknown, expected %s, %s, %s, %s, or one like %sEUR or %s0",
             DEFAULT_CURRENCY,
             MAX_ACCOUNTS,
             MAX_RESERVED_LEGS,
-            ISSUER_PREFIX);
+            OPERATOR,
+            ISSUER_PREFIX,
+            GovernedAgents.SETTING_PREFIX);
         issuers.put(
             CurrencyCode.parse(name.substring(ISSUER_PREFIX.length())),
             parseInteger(value, memberCount - 1));
@@ -89,6 +115,15 @@ final class LedgerSettings {
 
   @Nullable CurrencyCode getDefaultCurrency() {
     return defaultCurrency;
+  }
+
+  GovernedAgents getAgents() {
+    return agents;
+  }
+
+  /** Returns the member that may assign agents, or null. */
+  @Nullable Integer getOperator() {
+    return operator;
   }
 
   @Nullable Integer findIssuer(CurrencyCode currency) {

@@ -35,16 +35,18 @@ final class SettlementApplication implements Application, FastPath {
   static {
     for (Outcome outcome :
         EnumSet.complementOf(EnumSet.of(Outcome.WRONG_APPLICATION, Outcome.APPLICATION_ERROR))) {
-      OUTCOME_CODES[outcome.getCode()] = outcome.toOutcomeCode();
+      OUTCOME_CODES[Byte.toUnsignedInt(outcome.getCode())] = outcome.toOutcomeCode();
     }
   }
 
-  static final Schema SCHEMA =
-      new Schema(
-          Stream.of(OUTCOME_CODES).filter(Objects::nonNull).toList(),
-          LedgerEventTypes.listTypes(),
-          LedgerTables.listTables());
+  /**
+   * The first outcome code and table id of {@link ProtocolVersion#AGENT_DIRECTORY}. It leaves the
+   * next ones after the earlier ids to jars that have extended the ledger.
+   */
+  private static final int FIRST_AGENT_ID = 200;
 
+  private final int protocolVersion;
+  private final AgentRules agents;
   private final List<MemberInfo> members;
   private final LedgerSettings settings;
   private final AccountRules accounts;
@@ -52,19 +54,31 @@ final class SettlementApplication implements Application, FastPath {
   private final ReservationRules reservations;
   private final FastPath fastPath;
 
-  SettlementApplication(ApplicationConfiguration configuration) {
+  SettlementApplication(ApplicationConfiguration configuration, int protocolVersion) {
+    this.protocolVersion = protocolVersion;
     Balances balances = new Balances(configuration);
     members = configuration.members();
     settings = new LedgerSettings(configuration);
     accounts = new AccountRules(settings, balances);
-    transfers = new TransferRules(configuration, balances);
+    agents = new AgentRules(settings, balances);
+    transfers = new TransferRules(configuration, balances, agents);
     reservations = new ReservationRules(settings, balances);
     fastPath = new PlainTransferFastPath(balances);
   }
 
+  /** The schema is part of the state, so an earlier version must keep its declarations. */
+  static Schema createSchema(int protocolVersion) {
+    int endId =
+        protocolVersion < ProtocolVersion.AGENT_DIRECTORY ? FIRST_AGENT_ID : Schema.MAX_ID + 1;
+    return new Schema(
+        Stream.of(OUTCOME_CODES).limit(endId).filter(Objects::nonNull).toList(),
+        LedgerEventTypes.listTypes(),
+        LedgerTables.listTables().stream().filter(table -> table.id() < endId).toList());
+  }
+
   @Override
   public Schema getSchema() {
-    return SCHEMA;
+    return createSchema(protocolVersion);
   }
 
   @Override
@@ -75,6 +89,9 @@ final class SettlementApplication implements Application, FastPath {
     CurrencyCode defaultCurrency = settings.getDefaultCurrency();
     if (defaultCurrency != null) {
       Currencies.nameDefaultCurrency(context.getState(), defaultCurrency);
+    }
+    if (hasAgentDirectory()) {
+      agents.applyAssignments(context.getState());
     }
   }
 
@@ -94,7 +111,7 @@ final class SettlementApplication implements Application, FastPath {
         TransferRules.isPlain(payload)
             ? transfers.executePlain(context, instruction.member(), payload)
             : executeLedgerInstruction(instruction, (BuiltInContext) context);
-    return OUTCOME_CODES[outcome.getCode()];
+    return OUTCOME_CODES[Byte.toUnsignedInt(outcome.getCode())];
   }
 
   @Override
@@ -119,13 +136,21 @@ final class SettlementApplication implements Application, FastPath {
         LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
         notifyPayee(payee, instruction, outcome, context);
       }
-    } else if (parseInstruction(instruction) instanceof LedgerInstruction.LinkedTransfers linked) {
-      linked.legs().stream()
+      return;
+    }
+    LedgerInstruction parsed = parseInstruction(instruction);
+    if (parsed instanceof LedgerInstruction.LinkedTransfers
+        || parsed instanceof LedgerInstruction.AgentPayment) {
+      parsed.listSettledLegs(instruction.member()).stream()
           .mapToInt(leg -> leg.payee().member())
           .distinct()
           .forEach(payee -> notifyPayee(payee, instruction, outcome, context));
       LedgerEvents.emitRejected(context, instruction.member(), outcome.code());
     }
+  }
+
+  private boolean hasAgentDirectory() {
+    return protocolVersion >= ProtocolVersion.AGENT_DIRECTORY;
   }
 
   private void notifyPayee(
@@ -170,6 +195,13 @@ final class SettlementApplication implements Application, FastPath {
           reservations.postReservation(context, signer, post);
       case LedgerInstruction.VoidReservation voided ->
           reservations.voidReservation(context, signer, voided);
+      case LedgerInstruction _ when !hasAgentDirectory() -> Outcome.MALFORMED;
+      case LedgerInstruction.AgentPayment payment ->
+          transfers.executeAgentPayment(context, signer, payment, instruction.payload());
+      case LedgerInstruction.AssignAgent assignment ->
+          agents.assignAgent(context, signer, assignment);
+      case LedgerInstruction.ChooseAgentAccount choice ->
+          agents.chooseAccount(context, signer, choice);
     };
   }
 

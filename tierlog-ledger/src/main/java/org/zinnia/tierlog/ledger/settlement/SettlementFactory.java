@@ -6,18 +6,30 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.Schema;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 
 /** The entry point of the settlement application. */
 public final class SettlementFactory implements ApplicationFactory {
 
-  public static Schema getSchema() {
-    return SettlementApplication.SCHEMA;
+  private final int protocolVersion;
+
+  /** Creates the ledger of the latest protocol version. */
+  public SettlementFactory() {
+    this(ProtocolVersion.LATEST);
+  }
+
+  public SettlementFactory(int protocolVersion) {
+    this.protocolVersion = protocolVersion;
+  }
+
+  public static Schema getSchema(int protocolVersion) {
+    return SettlementApplication.createSchema(protocolVersion);
   }
 
   @Override
   public Application createApplication(ApplicationConfiguration configuration) {
-    return new SettlementApplication(configuration);
+    return new SettlementApplication(configuration, protocolVersion);
   }
 
   @Override

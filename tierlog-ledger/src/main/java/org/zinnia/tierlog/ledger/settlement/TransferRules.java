@@ -20,12 +20,14 @@ import org.zinnia.tierlog.protocol.ledger.Transfer;
 /** Executes the transfers that settle at once: plain and linked ones. */
 final class TransferRules {
   private final Balances balances;
+  private final AgentRules agents;
 
   /** Indexed by member. */
   private final List<List<Bytes>> recipientKeys;
 
-  TransferRules(ApplicationConfiguration configuration, Balances balances) {
+  TransferRules(ApplicationConfiguration configuration, Balances balances, AgentRules agents) {
     this.balances = balances;
+    this.agents = agents;
     this.recipientKeys =
         configuration.members().stream()
             .map(
@@ -100,6 +102,32 @@ final class TransferRules {
     byte[] attachment = new byte[payload.limit() - headerBytes];
     payload.get(headerBytes, attachment);
     return MessageRecipients.excludesKeys(Bytes.wrap(attachment), recipientKeys.get(payeeMember));
+  }
+
+  Outcome executeAgentPayment(
+      BlockContext context,
+      int signer,
+      LedgerInstruction.AgentPayment payment,
+      ByteBuffer payload) {
+    Leg leg = payment.leg();
+    if (leg.payer().member() != signer) {
+      return Outcome.NOT_PAYER_MEMBER;
+    }
+    if (context.getTimestampMs() > payment.expiresAtMs()) {
+      return Outcome.EXPIRED;
+    }
+    Outcome rejection = balances.checkLeg(context.getState(), leg);
+    if (rejection != null) {
+      return rejection;
+    }
+    if (!agents.acceptsPayment(context, payment)) {
+      return Outcome.AGENT_MISMATCH;
+    }
+    if (hasUnreadableMessage(payload, payment.toBytes().getLength(), leg.payee().member())) {
+      return Outcome.UNREADABLE_MESSAGE;
+    }
+    LedgerEvents.emitExecuted(context, signer, leg.payee().member());
+    return Balances.settleCheckedLeg(context.getState(), leg);
   }
 
   Outcome executeLinked(

@@ -155,6 +155,10 @@ final class ReferenceLedger {
         checkRule(nowMs <= reservation.expiresAtMs(), Outcome.EXPIRED);
         legs.forEach(this::settleLeg);
       }
+      case LedgerInstruction.AgentPayment _,
+          LedgerInstruction.AssignAgent _,
+          LedgerInstruction.ChooseAgentAccount _ ->
+          throw new IllegalArgumentException("the model has no agents; see AgentRulesTest");
       case LedgerInstruction.VoidReservation(long id, long _) -> {
         removeReservation(id, signer);
         return Outcome.VOIDED;

@@ -105,6 +105,9 @@ public final class ProtocolVersion {
    */
   public static final int ENCRYPTED_RECORDS = 6;
 
+  /** The first version whose ledger checks payments against a directory of agents. */
+  public static final int AGENT_DIRECTORY = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 
