@@ -72,6 +72,9 @@ final class QueueApplication implements Application {
         || !configuration.isActive(QueuePayment.getMember(payment.payee()))) {
       return QueueSchema.UNKNOWN_ACCOUNT;
     }
+    if (accounts.exceedsTotal()) {
+      return QueueSchema.BALANCE_OVERFLOW;
+    }
     if (!day.tryOpen(context)) {
       return QueueSchema.AFTER_CUT_OFF;
     }

@@ -57,8 +57,7 @@ class QueueApplicationTest {
     }
     assertThat(tester.listExceptions()).isEmpty();
     return IntStream.range(0, submissions.length)
-        .mapToObj(
-            index -> QueueSchema.SCHEMA.outcomes().get(result.outcomeCodes().getByte(index)).name())
+        .mapToObj(index -> QueueFixture.findOutcomeName(result.outcomeCodes().getByte(index)))
         .toList();
   }
 

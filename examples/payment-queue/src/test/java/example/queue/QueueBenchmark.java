@@ -61,7 +61,7 @@ public final class QueueBenchmark {
         }
         elapsedNs += System.nanoTime() - startNs;
         for (byte code : codes) {
-          outcomeCounts.merge(QueueSchema.SCHEMA.outcomes().get(code).name(), 1, Integer::sum);
+          outcomeCounts.merge(QueueFixture.findOutcomeName(code), 1, Integer::sum);
         }
       }
       System.out.println(

@@ -29,6 +29,14 @@ final class QueueFixture {
         Collections.nCopies(memberCount, member), Map.of("cut_off", "17:00"));
   }
 
+  static String findOutcomeName(int code) {
+    return QueueSchema.SCHEMA.outcomes().stream()
+        .filter(outcome -> outcome.code() == code)
+        .findAny()
+        .orElseThrow()
+        .name();
+  }
+
   static long createAccount(int member, int index) {
     return ((long) member << Integer.SIZE) | index;
   }
