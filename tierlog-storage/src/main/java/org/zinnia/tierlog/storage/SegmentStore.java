@@ -904,8 +904,8 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
     }
     if (writer.isQueueFull()) {
       synchronized (writeLock) {
+        // The next sync writes the index, which may first copy a part back from the archive.
         writer.writeQueue();
-        state.getIndex().writeBuffers(options.indexBufferBytes());
       }
     }
     return position;
