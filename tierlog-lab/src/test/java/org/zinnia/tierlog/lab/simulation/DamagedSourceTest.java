@@ -1,4 +1,7 @@
 package org.zinnia.tierlog.lab.simulation;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.Stream;
+import java.util.function.LongUnaryOperator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +18,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.protocol.Limits;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.governance.RecoveryCertificate;
 import org.zinnia.tierlog.protocol.governance.RecoveryPlan;
@@ -30,7 +34,9 @@ class DamagedSourceTest {
   private static final int STANDBY = 1000;
 
   private boolean isSourceDemoted;
+private boolean isLastStateNew;
   private Cluster cluster;
+  private long planHeight;
   private Machine survivor;
   private List<Machine> emptied;
 
@@ -84,12 +90,7 @@ class DamagedSourceTest {
                   cluster
                       .getScheduler()
                       .runUntil(
-                          () ->
-                              emptied.stream()
-                                      .filter(
-                                          machine -> machine.getLog().getCommittedHeight() >= 390)
-                                      .count()
-                                  >= copyCount,
+                          () -> emptied.stream().filter(this::holdsPlanBlock).count() >= copyCount,
                           60_000))
               .isTrue();
           survivor.setPaused(true);
@@ -101,7 +102,14 @@ class DamagedSourceTest {
         });
   }
 
-  /** Bug 1330: the plan's boundary makes the source a standby. */
+  @Test
+@ExpectedToFail(value = "Bug 1622: a replica offers an installed snapshot only once it has committed a block that names it", withExceptions = AssertionError.class)
+void theyDoSoIfOnlyThePlansBlockNamesTheSnapshot() {
+  isLastStateNew = true;
+  theOtherVotersTakeTheSnapshotFromAPeerWhileTheSourceIsPaused(1);
+}
+
+/** Bug 1330: the plan's boundary makes the source a standby. */
   @ParameterizedTest(name = "isSourceRestarted={0}")
   @ValueSource(booleans = {false, true})
   void aPlanKeepsThemIfItCarriesTheDemotionOfTheSource(boolean isSourceRestarted) {
@@ -171,7 +179,7 @@ class DamagedSourceTest {
     CommittedBlock lost = findBlockWithBatch(40);
     List<CommittedBlock> intact =
         List.of(findBlockWithBatch(10), findBlockWithBatch(80), findBlockWithBatch(350));
-    long tipPosition = findBlockWithBatch(394).batches().getFirst().position();
+    long tipPosition = findDamagedTip().batches().getFirst().position();
     if (isSourceDemoted) {
       demoteSurvivorAfterBackup();
     }
@@ -193,6 +201,7 @@ class DamagedSourceTest {
     RecoveryCertificate plan = operators.signPlan(cluster.getMachines(), Limits.MAX_COUNTER);
     operators.submitPlan(
         isSourceDemoted ? operators.carryChanges(plan.statement(), cluster.getEpochs()) : plan);
+    planHeight = plan.statement().getHeight();
     afterSubmission.run();
 
     // The source exits once more than f voters have its blocks. The last one needs only them.
@@ -221,6 +230,19 @@ class DamagedSourceTest {
     } catch (HistoryUnavailableException _) {
       return false;
     }
+  }
+
+  /** The block before it is the last intact one, and may be the first to name its state. */
+private CommittedBlock findDamagedTip() {
+  LongUnaryOperator executedHeights = height -> survivor.getLog().readBlock(height).getCheckpoint().executedHeight();
+  return Stream.iterate(findBlockWithBatch(394), block -> findBlockWithBatch(block.getHeight() + 1))
+    .filter(block -> isLastStateNew == (executedHeights.applyAsLong(block.getHeight() - 1) > executedHeights.applyAsLong(block.getHeight() - 2)))
+    .findFirst().orElseThrow();
+}
+
+private boolean holdsPlanBlock(Machine machine) {
+    QuorumCertificate held = machine.createRecoveryReport().highestHeld();
+    return held != null && held.getProposal().height() >= planHeight;
   }
 
   private CommittedBlock findBlockWithBatch(long firstHeight) {

@@ -224,10 +224,15 @@ class DiskLossTest {
     Machine lagging = getMachines(3).getFirst();
     long height = lagging.createRecoveryReport().highest().getProposal().height();
     lagging.killProcess();
-    damageLastCopyOfABatch(height);
+    // The lagging member may hold the batches of the next block.
+    damageBatch(height + 2, getMachines(1, 2));
+    // A certificate from the survivor's intact prefix would make the plan need consent to a loss.
+    Runnable healPartition = Fixtures.partition(cluster, getMachines(0));
+    restartIntoStall();
 
     operators.submitPlan(operators.signPlan(getMachines(1, 2, 3)));
-    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+    healPartition.run();
+cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
 
     assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
         .isInstanceOf(DiscardedLogException.class);
@@ -240,8 +245,11 @@ class DiskLossTest {
   }
 
   private void damageLastCopyOfABatch(long firstHeight, List<Machine> emptied) {
-    Machine survivor = getMachines(0).getFirst();
-    LogStore log = survivor.getLog();
+damageBatch(firstHeight, emptied);
+restartIntoStall();
+}
+
+private void damageBatch(long firstHeight, List<Machine> emptied) { Machine survivor = getMachines(0).getFirst(); LogStore log = survivor.getLog();
 
     cluster.getScheduler().runUntil(() -> log.getCommittedHeight() > firstHeight + 16, STALL_MS);
     long position =
@@ -252,11 +260,9 @@ class DiskLossTest {
             .orElseThrow()
             .position();
     survivor.damageDisk(disk -> disk.flipByte("00000000.log", position));
-    emptied.forEach(Machine::wipeDisk);
-    cluster.getScheduler().runFor(1000);
-    cluster.getMachines().forEach(Machine::startProcess);
-    assertStall();
-  }
+    emptied.forEach(Machine::wipeDisk); }
+
+private void restartIntoStall() { cluster.getScheduler().runFor(1000); cluster.getMachines().forEach(Machine::startProcess); assertStall(); }
 
   /** Bug 102. The run has no invariants, since the plan gives up saved instructions. */
   @ParameterizedTest(name = "isRestarted={0}")

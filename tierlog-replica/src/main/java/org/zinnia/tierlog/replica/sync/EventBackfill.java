@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -17,6 +18,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
+import org.zinnia.tierlog.protocol.merkle.MerkleProof;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 
@@ -51,8 +53,8 @@ final class EventBackfill {
   private final Map<Integer, Cursor> cursorsByPeer = new HashMap<>();
   private final Set<Integer> exhaustedPeers = new HashSet<>();
 
-  /** By member. One is kept while it covers the gaps, so that a peer that lags can prove them. */
-  private final Map<Integer, MerkleAccumulator> feeds = new HashMap<>();
+  /** By member: its feed up to the end of a gap, so that a peer that lags can prove the gaps. */
+  private final Map<Integer, MerkleAccumulator> feeds = new ConcurrentHashMap<>();
 
   private Cursor cursor = new Cursor();
   private List<Long> answeredVersion = List.of();
@@ -173,6 +175,10 @@ final class EventBackfill {
       if (feed == null || feed.leafCount() < range.endBatch()) {
         feed = state.application().getFeed(range.member());
         feeds.put(range.member(), feed);
+        if (feed.leafCount() > range.endBatch()) {
+          shortenFeed(range, feed);
+          return true;
+        }
       }
       if (feed.leafCount() >= range.endBatch()) {
         sources.sendRequest(
@@ -192,6 +198,18 @@ final class EventBackfill {
       pause.restart(getTimeoutMs());
     }
     return false;
+  }
+
+  /** Replaces the certified {@code feed} by its prefix, if the batch after the gap proves that. */
+  private void shortenFeed(EventStore.BatchRange gap, MerkleAccumulator feed) {
+    submitTask(
+        () -> {
+          EventStore.Reader reader = store.getEventStore().openReader(gap.member(), feed);
+          MerkleProof proof = reader.proveLeaf(gap.endBatch(), feed.leafCount());
+          if (proof.computeRoot(reader.getNode(0, gap.endBatch())).equals(feed.computeRoot())) {
+            feeds.put(gap.member(), proof.getPreviousAccumulator());
+          }
+        });
   }
 
   /** Ignores a message that does not answer the outstanding request. */
