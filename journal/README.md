@@ -12,6 +12,8 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Two ways to feed a lane](lane-feeding.md)
 - [One view timer](view-timer.md)
 - [Shortening the commit path](commit-path.md)
+- [The voting path of tier 2](voting-path.md)
+- [Certifying outcomes promptly](prompt-outcomes.md)
 - [Every start is possibly stale](every-start-is-stale.md)
 - [A gateway forgets a key only if it refuses its retries](permanent-keys.md)
 - [Revoking bundles by term and generation](bundle-revocation.md)

@@ -38,9 +38,22 @@ public interface EngineHost extends RecoveryHost {
   /** Adds the proposal that carries the last created payload to the chain, before it is sent. */
   void addOwnProposal(Proposal proposal);
 
+  /** Returns whether someone waits for the commit of this leader's own proposal. */
+  default boolean needsCommit(Proposal proposal) {
+    return proposal.needsCommit();
+  }
+
   /** Returns whether a held proposal passes the checks that apply only at the time of voting. */
   default boolean isTimely(Proposal proposal) {
     return true;
+  }
+
+  /**
+   * Runs {@code vote} once the signatures in a held proposal and its ancestors have been verified,
+   * and never if one is invalid. A host may verify them while the vote is being synced.
+   */
+  default void runOnceVerified(Proposal proposal, Runnable vote) {
+    vote.run();
   }
 
   /** Reports that a vote is being sent to the leader. */

@@ -257,7 +257,7 @@ final class Proposer {
     tip = proposal.getRef();
     isAnnouncementDue = false;
     coveredHeight = justify.getProposal().height();
-    if (proposal.needsCommit()) {
+    if (host.needsCommit(proposal)) {
       contentHeight = tip.height();
       contentHeights.add(contentHeight);
     }

@@ -150,7 +150,7 @@ final class Voter {
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
         timeUnannouncedContent(proposal);
-        safety.tryVote(message, this::sendVote);
+        safety.tryVote(message, vote -> host.runOnceVerified(proposal, () -> sendVote(vote)));
         peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
       }
     }

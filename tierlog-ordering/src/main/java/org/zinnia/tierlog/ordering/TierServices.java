@@ -1,9 +1,9 @@
 package org.zinnia.tierlog.ordering;
 
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.ReplicaListener;
 import org.zinnia.tierlog.core.port.SafetyStore;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.core.service.DiskMonitor;
@@ -11,8 +11,8 @@ import org.zinnia.tierlog.core.service.DiskTrust;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.core.service.SyncQueue;
-import org.zinnia.tierlog.protocol.agreement.EngineId;
-import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.ordering.reply.ReplyCollector;
+import org.zinnia.tierlog.ordering.reply.ReplySigner;
 
 /**
  * What the hosts of both tiers need from the replica. It outlives an epoch. They give each of their
@@ -29,10 +29,6 @@ public record TierServices(
     DiskMonitor diskMonitor,
     ClockMonitor clockMonitor,
     MisbehaviorRecord misbehavior,
-    Consumer<Checkpoint> lockListener,
-    TimeoutVoteListener timeoutVoteListener) {
-  /** Is told why this replica gives up on a round. */
-  public interface TimeoutVoteListener {
-    void onTimeoutVote(EngineId engine, long round, String cause);
-  }
-}
+    ReplySigner replySigner,
+    ReplyCollector replyCollector,
+    ReplicaListener listener) {}

@@ -8,8 +8,11 @@ import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.ordering.TierServices;
 import org.zinnia.tierlog.ordering.block.ExecutedStates;
+import org.zinnia.tierlog.ordering.reply.ReplyCollector;
+import org.zinnia.tierlog.ordering.reply.ReplySigner;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 class RecoveryMarkerTest {
   private static final EngineId LANE = new EngineId(0, 0);
@@ -50,8 +53,14 @@ class RecoveryMarkerTest {
             fixture.diskMonitor,
             fixture.clockMonitor,
             fixture.misbehavior,
-            _ -> {},
-            (_, _, _) -> {});
+            new ReplySigner(
+                fixture.clock,
+                fixture.outbox,
+                fixture.keys,
+                new EpochChain(fixture.start.epoch()),
+                fixture.syncQueue),
+            new ReplyCollector(fixture.clock, fixture.outbox, fixture.listener),
+            fixture.listener);
     var _ =
         new EpochRuntime(
             services,

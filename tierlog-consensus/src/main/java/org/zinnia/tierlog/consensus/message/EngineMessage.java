@@ -13,6 +13,7 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encodable;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.BlsScheme;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -49,14 +50,30 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** To the leader of the statement's view. */
-  record Vote(VoteStatement statement, Bytes signature) implements EngineMessage {
+  /**
+   * To the leader of the statement's view.
+   *
+   * @param reply in tier 2, the voter's reply for the block that the vote commits; the engine
+   *     ignores it
+   */
+  record Vote(VoteStatement statement, Bytes signature, @Nullable Bytes reply)
+      implements EngineMessage {
+    public Vote(VoteStatement statement, Bytes signature) {
+      this(statement, signature, null);
+    }
+
     public static Vote decodeFields(Decoder in) {
-      return new Vote(VoteStatement.decode(in), in.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
+      return new Vote(
+          VoteStatement.decode(in),
+          in.readFixedBytes(BlsScheme.SIGNATURE_BYTES),
+          in.readOptional(_ -> in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES)));
     }
 
     public void encodeFields(Encoder out) {
-      out.write(statement).writeFixedBytes(signature);
+      out.write(statement).writeFixedBytes(signature).writeBoolean(reply != null);
+      if (reply != null) {
+        out.writeFixedBytes(reply);
+      }
     }
 
     @Override

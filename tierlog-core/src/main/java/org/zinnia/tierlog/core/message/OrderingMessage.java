@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 /** A message of tier 2, other than those of its engine. */
 public sealed interface OrderingMessage extends PeerMessage.Scoped {
@@ -112,6 +113,12 @@ public sealed interface OrderingMessage extends PeerMessage.Scoped {
   record GroupReport(
       EngineId engine, Map<Integer, EngineMessage.Vote> votes, Map<Integer, Status> statuses)
       implements OrderingMessage {}
+
+  /**
+   * One committee's replies for the block at {@code height}, taken from the votes that commit it.
+   * It precedes the order certificate on the same route.
+   */
+  record ReplySet(EngineId engine, long height, List<Reply> replies) implements OrderingMessage {}
 
   /**
    * Asks the receiver to bypass the hub between it and the sender. A member asks tier 2's leader

@@ -1,5 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -22,6 +24,15 @@ public interface ReplicaListener {
    */
   default void requestSafetySync() {
     requestSync();
+  }
+
+  /**
+   * Asks the shell to run a check of signatures off the protocol thread, and then to pass its
+   * result to {@code resultListener} as an event on that thread. The caller has one outstanding at
+   * most.
+   */
+  default void submitVerification(BooleanSupplier check, Consumer<Boolean> resultListener) {
+    resultListener.accept(check.getAsBoolean());
   }
 
   /**

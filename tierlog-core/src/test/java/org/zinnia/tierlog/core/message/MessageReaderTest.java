@@ -52,6 +52,7 @@ import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -95,6 +96,8 @@ class MessageReaderTest {
           new Agreement(new Propose(block, null)),
           new OrderingMessage.DirectRouteRequest(TOP_LAYER),
           new OrderingMessage.NextSeed(TOP_LAYER, Hash.ZERO),
+          new OrderingMessage.ReplySet(
+              TOP_LAYER, 4, List.of(new Reply(1, bundle.getBundle().getSignature()))),
           new OrderingMessage.GroupBroadcast(
               0,
               1,

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 /**
  * Lies to honest peers that ask it something: bad reply signatures, altered blocks and batches
@@ -46,6 +47,8 @@ final class ReplyFalsifier extends Behavior {
       next.multicast(honest, falsified);
       context.reportDeviation(
           message instanceof ReplyMessage.ReplyDelivery
+                  || message instanceof OrderingMessage.ReplySet
+                  || message instanceof PeerMessage.Agreement(EngineMessage.Vote _)
               ? Deviation.FALSE_REPLY
               : Deviation.ALTERED_HISTORY);
     }
@@ -54,9 +57,18 @@ final class ReplyFalsifier extends Behavior {
   private @Nullable PeerMessage falsifyMessage(PeerMessage message) {
     return switch (message) {
       case ReplyMessage.ReplyDelivery reply ->
-          new ReplyMessage.ReplyDelivery(
-              reply.height(),
-              context.getKeys(context.getSelf()).replySigner().sign(reply.signature()));
+          new ReplyMessage.ReplyDelivery(reply.height(), falsifySignature(reply.signature()));
+      case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.reply() != null ->
+          new PeerMessage.Agreement(
+              new EngineMessage.Vote(
+                  vote.statement(), vote.signature(), falsifySignature(vote.reply())));
+      case OrderingMessage.ReplySet set ->
+          new OrderingMessage.ReplySet(
+              set.engine(),
+              set.height(),
+              set.replies().stream()
+                  .map(reply -> new Reply(reply.member(), falsifySignature(reply.signature())))
+                  .toList());
       case OrderingMessage.BlockResponse response ->
           new OrderingMessage.BlockResponse(
               response.engine(), alterBlocks(response.blocks()), response.certificate());
@@ -88,6 +100,10 @@ final class ReplyFalsifier extends Behavior {
       }
       default -> null;
     };
+  }
+
+  private Bytes falsifySignature(Bytes signature) {
+    return context.getKeys(context.getSelf()).replySigner().sign(signature);
   }
 
   private static SyncMessage.OrderedBatch alterBatch(Proposal proposal, Bytes body) {

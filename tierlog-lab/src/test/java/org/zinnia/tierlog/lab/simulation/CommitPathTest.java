@@ -19,18 +19,25 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.ReplyMessage;
 import org.zinnia.tierlog.core.port.Network;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
 import org.zinnia.tierlog.lab.simulation.cluster.Observer;
+import org.zinnia.tierlog.lab.simulation.cluster.Scheduler;
+import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.log.Run;
 import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -38,6 +45,8 @@ import org.zinnia.tierlog.server.ServerHooks;
 
 /** Pipelined blocks, collectors and early replies, on idle machines. Times are virtual. */
 class CommitPathTest {
+  private static final Bytes FORGED_REPLY = Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES]);
+
   private final Map<Long, Long> proposalTimesMs = new HashMap<>();
   private final List<Long> overseasDelaysMs = new ArrayList<>();
   private final Map<ProposalRef, Long> batchTimesMs = new HashMap<>();
@@ -49,7 +58,9 @@ class CommitPathTest {
     /** Its votes reach only the collectors, so every correct member must still vote. */
     VOTES_ONLY_TO_COLLECTORS,
     FORGES_COPIES,
-    DROPS_CERTIFICATES
+    DROPS_CERTIFICATES,
+    DROPS_REPLY_SETS,
+    FORGES_REPLIES
   }
 
   /** Two rounds of the central leader take 92 ms, and its announcement 51 ms more to overseas. */
@@ -63,6 +74,74 @@ class CommitPathTest {
     assertThat(overseasDelaysMs).hasSizeGreaterThan(10);
     assertThat(overseasDelaysMs.stream().sorted().toList().get(overseasDelaysMs.size() / 2))
         .isLessThan(92 + 51);
+  }
+
+  @ParameterizedTest(name = "{0} members")
+  @ValueSource(ints = {24, 105})
+  void withoutFaultsRepliesNeedNoMessagesOfTheirOwn(int memberCount) {
+    Cluster cluster = startCluster(createSpec(memberCount));
+    List<PeerMessage> replyMessages = new ArrayList<>();
+    cluster.addObserver(
+        new Observer() {
+          @Override
+          public void onMessageSent(
+              Machine machine, Collection<Integer> members, PeerMessage message) {
+            if (message instanceof ReplyMessage.ReplyRequest) {
+              replyMessages.add(message);
+            }
+          }
+        });
+
+    cluster.getScheduler().runFor(6000);
+
+    assertThat(overseasDelaysMs).hasSizeGreaterThan(10);
+    assertThat(replyMessages).isEmpty();
+  }
+
+  @Test
+  void receiptsArriveIfNobodySendsReplySets() {
+    Cluster cluster =
+        startCluster(
+            Fixtures.addHooks(
+                createSpec(16),
+                new ServerHooks() {
+                  @Override
+                  public Network decorateNetwork(Network network) {
+                    return (members, message) -> {
+                      if (!(message instanceof OrderingMessage.ReplySet)) {
+                        network.multicast(members, message);
+                      }
+                    };
+                  }
+                }));
+
+    cluster.getScheduler().runFor(12_000);
+
+    assertThat(overseasDelaysMs).hasSizeGreaterThan(50).allMatch(delayMs -> delayMs < 250);
+  }
+
+  /** Bug 1520: the state waited for every fourth block, and for idle blocks to certify it. */
+  @ParameterizedTest(name = "{0} members")
+  @ValueSource(ints = {24, 105})
+  void aQuietLogCertifiesAnOutcomeWithin250MsOfTheReceiptAndThenIdles(int memberCount) {
+    Cluster cluster =
+        Fixtures.startCluster(
+            createSpec(memberCount).withProtocolVersion(ProtocolVersion.LATEST),
+            Invariant::createSafetyInvariants);
+    cluster.getMachines().forEach(machine -> machine.setQueueDelayUs(0));
+    Scheduler scheduler = cluster.getScheduler();
+    scheduler.runFor(3000);
+    SimulatedClient client = cluster.addClient(new StreamId(15, 0), 1 << 28, 0);
+    Machine entry = cluster.getSite(15);
+
+    for (int count = 0; count < 4; count++) {
+      long sequence = client.createInstruction();
+      assertThat(scheduler.runUntil(() -> client.getSavedCount() > sequence, 2000)).isTrue();
+      long height = entry.getLog().getCommittedHeight();
+      assertThat(scheduler.runUntil(() -> entry.getServedHeight() >= height, 250)).isTrue();
+      scheduler.runFor(1000);
+      assertThat(entry.getLog().getCommittedHeight()).isLessThan(height + 8);
+    }
   }
 
   @Test
@@ -184,6 +263,18 @@ class CommitPathTest {
       case PeerMessage.Agreement(EngineMessage.Heartbeat _)
           when fault == Fault.DROPS_CERTIFICATES ->
           null;
+      case OrderingMessage.ReplySet _ when fault == Fault.DROPS_REPLY_SETS -> null;
+      case OrderingMessage.ReplySet set when fault == Fault.FORGES_REPLIES ->
+          new OrderingMessage.ReplySet(
+              set.engine(),
+              set.height(),
+              set.replies().stream()
+                  .map(reply -> new Reply(reply.member(), FORGED_REPLY))
+                  .toList());
+      case PeerMessage.Agreement(EngineMessage.Vote vote)
+          when fault == Fault.FORGES_REPLIES && vote.reply() != null ->
+          new PeerMessage.Agreement(
+              new EngineMessage.Vote(vote.statement(), vote.signature(), FORGED_REPLY));
       case OrderingMessage.GroupReport report when fault == Fault.FORGES_COPIES -> {
         Map<Integer, EngineMessage.Vote> votes = new TreeMap<>(report.votes());
         votes.replaceAll((_, vote) -> forgeVote(vote));

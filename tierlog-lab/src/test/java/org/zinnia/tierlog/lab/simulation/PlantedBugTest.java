@@ -202,8 +202,10 @@ class PlantedBugTest {
     ServerHooks hooks =
         Fixtures.rewriteMessages(
             message ->
-                message instanceof ReplyMessage.ReplyDelivery reply
-                    ? new ReplyMessage.ReplyDelivery(reply.height() + 1, reply.signature())
+                message instanceof PeerMessage.Agreement(EngineMessage.Vote vote)
+                        && vote.reply() != null
+                    ? new ReplyMessage.ReplyDelivery(
+                        vote.statement().proposal().height() + 1, vote.reply())
                     : message);
 
     assertViolation(

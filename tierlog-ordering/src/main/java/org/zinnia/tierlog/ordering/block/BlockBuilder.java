@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.port.Keyring;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.core.service.ClockMonitor;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -23,6 +24,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.LaneEvidence;
 import org.zinnia.tierlog.protocol.log.LaneTip;
+import org.zinnia.tierlog.protocol.log.StateSummary;
 
 /**
  * The leader's choice of the next block. For each lane it takes the highest committed batch that it
@@ -138,7 +140,7 @@ final class BlockBuilder {
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
     LaneEvidence evidence = evidencePool.findUnrecorded(parent.log().cut());
     List<LaneTip> cut = selectCut(rules.skipLanes(parent, evidence));
-    if (!isDue && evidence == null && !ordersBundles(parent, cut)) {
+    if (!isDue && evidence == null && !ordersBundles(parent, cut) && !advancesOutcomes(parent)) {
       return null;
     }
     Map.Entry<Long, Hash> state = selectState(parent);
@@ -175,6 +177,25 @@ final class BlockBuilder {
                     .getChain()
                     .hasContent(
                         parent.log().cut().get(lane).batch().height(), cut.get(lane).batch()));
+  }
+
+  /**
+   * Returns whether clients wait for a child of {@code parent} even if it orders nothing: it
+   * certifies new outcomes, or has the summary that a large parent lacks.
+   */
+  private boolean advancesOutcomes(HeldBlock parent) {
+    Checkpoint previous = parent.checkpoint();
+
+    List<StoredRun> runs = parent.log().runs();
+    return (executedStates.addsOutcomes(previous.executedHeight(), Long.MAX_VALUE)
+            && executedStates.addsOutcomes(previous.executedHeight(), selectState(parent).getKey()))
+        || (!runs.isEmpty()
+            && previous.height()
+                    % StateSummary.computeIntervalBlocks(
+                        epoch.getConfiguration().version(),
+                        previous,
+                        previous.logSize() - runs.getFirst().run().firstIndex())
+                != 0);
   }
 
   /**

@@ -2,7 +2,9 @@ package org.zinnia.tierlog.ordering.block;
 
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -15,6 +17,13 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 public final class ExecutedStates {
   private final NavigableMap<Long, Hash> digestsByHeight = new TreeMap<>();
   private final NavigableMap<Long, Long> timestampsMsByHeight = new TreeMap<>();
+
+  /**
+   * The heights in {@link #digestsByHeight} whose states have more outcomes than the one before.
+   */
+  private final NavigableSet<Long> outcomeHeights = new TreeSet<>();
+
+  private long executedLogSize;
   private long executedHeight;
   private long certifiedHeight;
 
@@ -44,6 +53,10 @@ public final class ExecutedStates {
     executedHeight = summary.block().height();
     if (executedHeight > certifiedHeight && executedHeight >= minValidHeight) {
       digestsByHeight.put(executedHeight, summary.computeDigest());
+      if (summary.logSize() > executedLogSize) {
+        outcomeHeights.add(executedHeight);
+      }
+      executedLogSize = summary.logSize();
     }
   }
 
@@ -52,6 +65,7 @@ public final class ExecutedStates {
     timestampsMsByHeight.headMap(checkpoint.height() - BlockRules.MAX_EXECUTION_LAG_BLOCKS).clear();
     certifiedHeight = checkpoint.executedHeight();
     digestsByHeight.headMap(certifiedHeight, true).clear();
+    outcomeHeights.headSet(certifiedHeight, true).clear();
     if (RetroactiveUpgrade.findIn(checkpoint) != null) {
       minValidHeight = checkpoint.height();
       digestsByHeight.headMap(minValidHeight).clear();
@@ -70,6 +84,15 @@ public final class ExecutedStates {
   boolean hasExecuted(long height) {
     return digestsByHeight.containsKey(height)
         || (resumedHeight <= height && height <= executedHeight);
+  }
+
+  /**
+   * Returns whether an uncertified state above {@code height} and up to {@code maxHeight} adds
+   * outcomes.
+   */
+  boolean addsOutcomes(long height, long maxHeight) {
+    Long outcomeHeight = outcomeHeights.higher(height);
+    return outcomeHeight != null && outcomeHeight <= maxHeight;
   }
 
   /** Returns the log time that the recent committed blocks above {@code height} span. */

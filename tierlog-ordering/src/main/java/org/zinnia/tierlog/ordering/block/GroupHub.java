@@ -34,6 +34,7 @@ final class GroupHub {
   private final Map<Integer, Long> votedHeightsByMember = new HashMap<>();
   private List<Integer> members = List.of();
   private long forwardedHeight;
+  private long replySetHeight;
 
   GroupHub(StepClock clock, Outbox outbox, Epoch epoch, Consumer<GroupReport> reportSender) {
     this.outbox = outbox;
@@ -54,6 +55,14 @@ final class GroupHub {
   /** Passes a verified certificate on to the members of the last broadcast. */
   void forwardCertificate(PeerMessage announcement) {
     outbox.multicast(members, announcement);
+  }
+
+  /** Passes on the first set for each forwarded block. */
+  void forwardReplySet(OrderingMessage.ReplySet set) {
+    if (replySetHeight < set.height() && set.height() <= forwardedHeight) {
+      replySetHeight = set.height();
+      outbox.multicast(members, set);
+    }
   }
 
   /** Takes a vote or a status of this replica or of a member of its group. */

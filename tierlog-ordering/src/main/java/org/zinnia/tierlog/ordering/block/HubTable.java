@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.service.RegionGroups;
@@ -144,6 +145,13 @@ final class HubTable {
     }
     routes.add(new Route(NO_HUB, directMembers));
     return routes;
+  }
+
+  /** Lists the hubs, and the members that are served directly. */
+  List<Integer> listFirstHops() {
+    return listRoutes().stream()
+        .flatMap(route -> route.hub() == NO_HUB ? route.members().stream() : Stream.of(route.hub()))
+        .toList();
   }
 
   /** Reports that {@code member} has sent directly what no hub has delivered. */

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.OrderingMessage.GroupBroadcast;
 import org.zinnia.tierlog.core.message.OrderingMessage.GroupReport;
+import org.zinnia.tierlog.core.message.OrderingMessage.ReplySet;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
@@ -24,13 +25,14 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
  * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
  * commit announcements down, votes and statuses up. In a large membership they pass through one hub
  * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Votes
- * that commit instructions also go to each {@link RegionCollector}.
+ * that commit instructions or outcomes also go to each {@link RegionCollector}.
  */
 final class LeaderLink {
   private final StepClock clock;
@@ -50,7 +52,8 @@ final class LeaderLink {
   /** Exists if this replica leads through hubs. */
   private final @Nullable HubTable hubs;
 
-  private final Predicate<VoteStatement> commitsInstructions;
+  private final Predicate<VoteStatement> isAwaitedCommit;
+  private final ReplyAggregator replies;
   private final Map<String, Integer> collectorsByRegion;
 
   /** Exists if this replica is its region's collector. */
@@ -79,7 +82,8 @@ final class LeaderLink {
       Engine engine,
       StatusTable statuses,
       IntPredicate isLaneLeader,
-      Predicate<VoteStatement> commitsInstructions) {
+      Predicate<VoteStatement> isAwaitedCommit,
+      ReplyAggregator replies) {
     this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
@@ -89,7 +93,8 @@ final class LeaderLink {
     this.view = engine.getView();
     this.leader = engine.getLeader();
     this.groupHub = new GroupHub(clock, outbox, epoch, this::sendReport);
-    this.commitsInstructions = commitsInstructions;
+    this.isAwaitedCommit = isAwaitedCommit;
+    this.replies = replies;
     this.collectorsByRegion = RegionCollector.selectCollectors(epoch, epoch.getValidators(), view);
     this.collector =
         collectorsByRegion.containsValue(outbox.getSelf())
@@ -128,6 +133,16 @@ final class LeaderLink {
 
   /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
   void multicast(Collection<Integer> members, EngineMessage message) {
+    QuorumCertificate announced =
+        switch (message) {
+          case EngineMessage.Propose propose -> propose.proposal().getJustify();
+          case EngineMessage.Heartbeat heartbeat -> heartbeat.highest();
+          default -> null;
+        };
+    ReplySet set = announced == null ? null : replies.takeSet(announced);
+    if (set != null) {
+      sendReplySet(hubs == null ? members : hubs.listFirstHops(), set);
+    }
     switch (message) {
       case EngineMessage.Propose(Proposal proposal, _)
           when hubs != null && proposal.getHeight() > proposedHeight -> {
@@ -174,11 +189,37 @@ final class LeaderLink {
     copyToCollectors(report.votes());
   }
 
-  void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
+  /** Reports a vote of the leader, which its engine has counted. */
+  void onOwnVote(EngineMessage.Vote vote) {
+    replies.addVote(outbox.getSelf(), vote);
+    copyToCollectors(Map.of(outbox.getSelf(), vote));
+  }
+
+  private void sendReplySet(Collection<Integer> members, ReplySet set) {
+    outbox.multicast(members, set);
+    outbox.send(outbox.getSelf(), set);
+  }
+
+  /** Checks the route and the size of a set, and passes it on if this replica is a hub. */
+  boolean acceptReplySet(int sender, ReplySet set) {
+    boolean isFromAggregator =
+        sender == leader
+            || Objects.equals(
+                sender, collectorsByRegion.get(epoch.getMember(outbox.getSelf()).region()));
+    int committeeSize = Math.ceilDiv(epoch.getValidators().getSize(), epoch.getLaneCount());
+    if (!(isFromAggregator || sender == upstream)
+        || set.replies().size() > Quorums.getReplyThreshold(committeeSize)) {
+      return false;
+    }
+    if (upstream == outbox.getSelf()) {
+      groupHub.forwardReplySet(set);
+    }
+    return true;
+  }
+
+  private void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
     if (RegionCollector.areCopiesAffordable(clock, epoch)
-        && votes.values().stream()
-            .map(EngineMessage.Vote::statement)
-            .anyMatch(commitsInstructions)) {
+        && votes.values().stream().map(EngineMessage.Vote::statement).anyMatch(isAwaitedCommit)) {
       outbox.multicast(
           collectorsByRegion.values(),
           new GroupReport(epoch.getValidators().getEngine(), votes, Map.of()));
@@ -194,13 +235,19 @@ final class LeaderLink {
 
   private void collectVote(
       RegionCollector regionCollector, int sender, int member, EngineMessage.Vote vote) {
+    replies.addVote(member, vote);
     QuorumCertificate certificate =
         regionCollector.addVote(sender, member, vote, engine.getHighestCertificate());
     if (certificate != null) {
       PeerMessage announcement =
           new PeerMessage.Agreement(new EngineMessage.Heartbeat(certificate));
-      outbox.multicast(
-          regionCollector.listSubscribers(certificate.getProposal().height()), announcement);
+      List<Integer> subscribers =
+          regionCollector.listSubscribers(certificate.getProposal().height());
+      ReplySet set = replies.takeSet(certificate);
+      if (set != null) {
+        sendReplySet(subscribers, set);
+      }
+      outbox.multicast(subscribers, announcement);
       onNewCertificate(outbox.getSelf(), announcement);
       engine.onVerifiedCertificate(certificate);
     }
@@ -306,6 +353,9 @@ final class LeaderLink {
   }
 
   private void recordVote(int member, EngineMessage.Vote vote) {
+    if (isLeader()) {
+      replies.addVote(member, vote);
+    }
     if (engine.isAccepted(member)) {
       statuses.onVote(member, vote.statement().proposal().height());
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -12,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Engine;
 import org.zinnia.tierlog.consensus.EngineConfig;
+import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.TimeoutCause;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.core.message.OrderingMessage;
@@ -42,6 +42,7 @@ import org.zinnia.tierlog.protocol.governance.RecoveryReport;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.OrderCertificate;
 import org.zinnia.tierlog.protocol.log.Proposal;
+import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 
 /** Hosts the engine of tier 2 for one epoch. */
@@ -59,6 +60,7 @@ public final class TopLayer extends TierHost {
   private final ExecutedStates executedStates;
   private final BlockChain chain;
   private final BlockInbox inbox;
+  private final CutVerifier cutVerifier;
   private final BlockProcessor processor;
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
@@ -114,6 +116,7 @@ public final class TopLayer extends TierHost {
     BlockRules rules = new BlockRules(epoch, lanes);
     this.chain = new BlockChain(start, counters, lanes);
     this.inbox = new BlockInbox(chain);
+    this.cutVerifier = new CutVerifier(services.listener(), epoch, lanes, chain);
     this.processor =
         new BlockProcessor(
             services.clock(),
@@ -125,6 +128,7 @@ public final class TopLayer extends TierHost {
             chain,
             inbox,
             rules,
+            cutVerifier,
             executedStates);
     this.statuses = new StatusTable(epoch, services.outbox().getSelf());
     this.evidencePool = new EvidencePool(services.misbehavior(), epoch, lanes);
@@ -362,6 +366,11 @@ public final class TopLayer extends TierHost {
       }
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
+      case OrderingMessage.ReplySet set -> {
+        if (getLink().acceptReplySet(sender, set)) {
+          services.replyCollector().onReplySet(sender, set);
+        }
+      }
       case GroupReport report -> getLink().onReport(sender, report);
       case OrderingMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
           reporter.onRepeatRequest();
@@ -486,8 +495,13 @@ public final class TopLayer extends TierHost {
     }
     overdueWork = pollMonitor();
     engine.poll();
+    // One batch for each block takes less CPU time than one for each certificate.
+    if (getLink().isLeader()
+        && services.clock().getQueueDelayUs() < StepClock.BUSY_QUEUE_DELAY_US) {
+      cutVerifier.verifyAhead();
+    }
     if (!isCatchingUp()) {
-      reporter.poll(getLink());
+      reporter.poll(getLink(), chain.getHeldHeight() > chain.getRoot().height());
       probe.poll(getLink());
     }
     getLink().poll();
@@ -570,6 +584,18 @@ public final class TopLayer extends TierHost {
                 });
   }
 
+  /** A vote that has waited for its check must not follow the signatures of a later view. */
+  @Override
+  public void runOnceVerified(Proposal proposal, Runnable vote) {
+    cutVerifier.runOnceValid(
+        proposal.getRef(),
+        () -> {
+          if (proposal.getView().equals(engine.getView())) {
+            vote.run();
+          }
+        });
+  }
+
   @Override
   protected long getLastBatchPosition(ProposalRef block) {
     return chain.getLastBatchPosition();
@@ -578,12 +604,12 @@ public final class TopLayer extends TierHost {
   @Override
   public void onVoteSent(EngineMessage.Vote vote) {
     if (getLink().isLeader()) {
-      getLink().copyToCollectors(Map.of(services.outbox().getSelf(), vote));
+      getLink().onOwnVote(attachReply(vote));
     }
     reporter.reportWithVote(getLink());
-    ProposalRef locked = vote.statement().committed();
-    if (locked != null && chain.holds(locked)) {
-      services.lockListener().accept(chain.getBlock(locked).checkpoint());
+    Checkpoint locked = findCommittedCheckpoint(vote.statement());
+    if (locked != null) {
+      services.replySigner().onLockSynced(locked);
     }
   }
 
@@ -599,7 +625,26 @@ public final class TopLayer extends TierHost {
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    getLink().multicast(members, message);
+    getLink()
+        .multicast(
+            members, message instanceof EngineMessage.Vote vote ? attachReply(vote) : message);
+  }
+
+  /** A vote leaves once its lock and data are durable, which is what a reply states. */
+  private EngineMessage.Vote attachReply(EngineMessage.Vote vote) {
+    Checkpoint locked = findCommittedCheckpoint(vote.statement());
+    return locked == null || !Reply.attestsLock(epoch)
+        ? vote
+        : new EngineMessage.Vote(
+            vote.statement(), vote.signature(), services.replySigner().signReply(locked));
+  }
+
+  /** Returns the checkpoint of the block that {@code vote} commits, if that is held. */
+  private @Nullable Checkpoint findCommittedCheckpoint(VoteStatement vote) {
+    ProposalRef committed = vote.committed();
+    return committed != null && chain.holds(committed)
+        ? chain.getBlock(committed).checkpoint()
+        : null;
   }
 
   private LeaderLink getLink() {
@@ -619,14 +664,25 @@ public final class TopLayer extends TierHost {
         engine,
         statuses,
         member -> lanes.get(epoch.getLane(member)).getLeader() == member,
-        this::commitsInstructions);
+        this::isAwaitedCommit,
+        new ReplyAggregator(epoch, this::findCommittedCheckpoint));
   }
 
-  private boolean commitsInstructions(VoteStatement vote) {
-    ProposalRef committed = vote.committed();
-    return committed != null
-        && chain.holds(committed)
-        && chain.getBlock(committed).checkpoint().logSize() > getCheckpoint().logSize();
+  /** Returns whether {@code vote} commits new instructions or outcomes. */
+  private boolean isAwaitedCommit(VoteStatement vote) {
+    Checkpoint checkpoint = findCommittedCheckpoint(vote);
+    return checkpoint != null
+        && (checkpoint.logSize() > getCheckpoint().logSize()
+            || executedStates.addsOutcomes(
+                getCheckpoint().executedHeight(), checkpoint.executedHeight()));
+  }
+
+  @Override
+  public boolean needsCommit(Proposal proposal) {
+    return proposal.needsCommit()
+        || executedStates.addsOutcomes(
+            chain.getBlock(proposal.getParent()).checkpoint().executedHeight(),
+            proposal.getBlock().checkpoint().executedHeight());
   }
 
   @Override

@@ -142,6 +142,7 @@ class BlockProcessorTest {
         chain,
         inbox,
         rules,
+        new CutVerifier(fixture.listener, epoch, fixture.lanes, chain),
         new ExecutedStates());
   }
 }

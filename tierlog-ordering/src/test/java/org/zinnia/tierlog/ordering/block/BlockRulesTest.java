@@ -20,7 +20,6 @@ import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
-import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Address;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.ConfigurationChange;
@@ -35,7 +34,6 @@ import org.zinnia.tierlog.protocol.cluster.NextEpoch;
 import org.zinnia.tierlog.protocol.cluster.ObserverChange;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.CodecAssertions;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
@@ -284,23 +282,6 @@ class BlockRulesTest {
     parent =
         createParent(List.of(fixture.addBatch(0, cluster.getLaneGenesis(0)), skippedTip), null);
     assertThat(findFault()).contains("tip of lane 0");
-  }
-
-  @Test
-  void aLaneCertificateWithOneSignerTooFewIsInvalid() {
-    ValidatorSet committee = epoch.getCommittees().getFirst();
-    VoteStatement statement = tip.certificate().statement();
-    AggregateSignature partial =
-        cluster.signAll(
-            committee, statement, committee.getMembers().subList(0, committee.getQuorum() - 1));
-    AggregateSignature padded =
-        new AggregateSignature(tip.certificate().signature().signers(), partial.signature());
-
-    for (AggregateSignature invalid : List.of(partial, padded)) {
-      cut =
-          List.of(new LaneTip(tip.batch(), new QuorumCertificate(statement, invalid)), skippedTip);
-      assertThat(findFault()).contains("lane certificate is invalid");
-    }
   }
 
   @Test

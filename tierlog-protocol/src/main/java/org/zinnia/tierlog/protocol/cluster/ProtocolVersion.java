@@ -108,6 +108,9 @@ public final class ProtocolVersion {
   /** The first version whose ledger checks payments against a directory of agents. */
   public static final int AGENT_DIRECTORY = 6;
 
+  /** From this version on, the state after each small block can be certified. */
+  public static final int BLOCK_SUMMARIES = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -274,6 +275,24 @@ final class ReplicaProcess implements ReplicaListener {
   @Override
   public void requestSafetySync() {
     safetySyncThread.requestRun();
+  }
+
+  /** The result may arrive before or after the sync that runs beside the check. */
+  @Override
+  public void submitVerification(BooleanSupplier check, Consumer<Boolean> resultListener) {
+    scheduler.scheduleAfter(
+        0,
+        () -> {
+          long startUs = cluster.getBls().getElapsedUs();
+          boolean isValid = check.getAsBoolean();
+          int checkUs = (int) (cluster.getBls().getElapsedUs() - startUs);
+          if (cluster.getBatchCache() != null) {
+            machine.getProcessor().chargeProtocolThread(checkUs);
+          }
+          scheduler.scheduleAfter(
+              checkUs / 1000 + random.nextInt(MAX_SYNC_STEP_MS + 1),
+              () -> callReplica(_ -> resultListener.accept(isValid)));
+        });
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.message.ReplyMessage;
@@ -197,10 +198,16 @@ public final class SyncedBeforeSent implements Invariant {
 
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-    if (message instanceof ReplyMessage.ReplyDelivery reply
-        && reply.height()
-            > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
-      throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
+    long height =
+        switch (message) {
+          case ReplyMessage.ReplyDelivery reply -> reply.height();
+          case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.reply() != null ->
+              Objects.requireNonNull(vote.statement().committed()).height();
+          default -> 0;
+        };
+    if (height > 0
+        && height > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
+      throw createViolation("%s replies for height %d before syncing it", machine, height);
     }
   }
 
