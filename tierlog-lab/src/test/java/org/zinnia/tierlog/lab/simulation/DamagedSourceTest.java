@@ -1,17 +1,17 @@
 package org.zinnia.tierlog.lab.simulation;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.Stream;
-import java.util.function.LongUnaryOperator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
@@ -34,7 +34,7 @@ class DamagedSourceTest {
   private static final int STANDBY = 1000;
 
   private boolean isSourceDemoted;
-private boolean isLastStateNew;
+  private boolean isLastStateNew;
   private Cluster cluster;
   private long planHeight;
   private Machine survivor;
@@ -103,13 +103,16 @@ private boolean isLastStateNew;
   }
 
   @Test
-@ExpectedToFail(value = "Bug 1622: a replica offers an installed snapshot only once it has committed a block that names it", withExceptions = AssertionError.class)
-void theyDoSoIfOnlyThePlansBlockNamesTheSnapshot() {
-  isLastStateNew = true;
-  theOtherVotersTakeTheSnapshotFromAPeerWhileTheSourceIsPaused(1);
-}
+  @ExpectedToFail(
+      value =
+          "Bug 1622: a replica offers an installed snapshot only once it has committed a block that names it",
+      withExceptions = AssertionError.class)
+  void theyDoSoIfOnlyThePlansBlockNamesTheSnapshot() {
+    isLastStateNew = true;
+    theOtherVotersTakeTheSnapshotFromAPeerWhileTheSourceIsPaused(1);
+  }
 
-/** Bug 1330: the plan's boundary makes the source a standby. */
+  /** Bug 1330: the plan's boundary makes the source a standby. */
   @ParameterizedTest(name = "isSourceRestarted={0}")
   @ValueSource(booleans = {false, true})
   void aPlanKeepsThemIfItCarriesTheDemotionOfTheSource(boolean isSourceRestarted) {
@@ -233,14 +236,21 @@ void theyDoSoIfOnlyThePlansBlockNamesTheSnapshot() {
   }
 
   /** The block before it is the last intact one, and may be the first to name its state. */
-private CommittedBlock findDamagedTip() {
-  LongUnaryOperator executedHeights = height -> survivor.getLog().readBlock(height).getCheckpoint().executedHeight();
-  return Stream.iterate(findBlockWithBatch(394), block -> findBlockWithBatch(block.getHeight() + 1))
-    .filter(block -> isLastStateNew == (executedHeights.applyAsLong(block.getHeight() - 1) > executedHeights.applyAsLong(block.getHeight() - 2)))
-    .findFirst().orElseThrow();
-}
+  private CommittedBlock findDamagedTip() {
+    LongUnaryOperator executedHeights =
+        height -> survivor.getLog().readBlock(height).getCheckpoint().executedHeight();
+    return Stream.iterate(
+            findBlockWithBatch(394), block -> findBlockWithBatch(block.getHeight() + 1))
+        .filter(
+            block ->
+                isLastStateNew
+                    == (executedHeights.applyAsLong(block.getHeight() - 1)
+                        > executedHeights.applyAsLong(block.getHeight() - 2)))
+        .findFirst()
+        .orElseThrow();
+  }
 
-private boolean holdsPlanBlock(Machine machine) {
+  private boolean holdsPlanBlock(Machine machine) {
     QuorumCertificate held = machine.createRecoveryReport().highestHeld();
     return held != null && held.getProposal().height() >= planHeight;
   }

@@ -232,7 +232,7 @@ class DiskLossTest {
 
     operators.submitPlan(operators.signPlan(getMachines(1, 2, 3)));
     healPartition.run();
-cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
+    cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
 
     assertThatThrownBy(() -> cluster.getScheduler().runFor(STALL_MS))
         .isInstanceOf(DiscardedLogException.class);
@@ -245,11 +245,13 @@ cluster.getScheduler().runFor(RecoveryPlan.TERM_DELAY_MS);
   }
 
   private void damageLastCopyOfABatch(long firstHeight, List<Machine> emptied) {
-damageBatch(firstHeight, emptied);
-restartIntoStall();
-}
+    damageBatch(firstHeight, emptied);
+    restartIntoStall();
+  }
 
-private void damageBatch(long firstHeight, List<Machine> emptied) { Machine survivor = getMachines(0).getFirst(); LogStore log = survivor.getLog();
+  private void damageBatch(long firstHeight, List<Machine> emptied) {
+    Machine survivor = getMachines(0).getFirst();
+    LogStore log = survivor.getLog();
 
     cluster.getScheduler().runUntil(() -> log.getCommittedHeight() > firstHeight + 16, STALL_MS);
     long position =
@@ -260,9 +262,14 @@ private void damageBatch(long firstHeight, List<Machine> emptied) { Machine surv
             .orElseThrow()
             .position();
     survivor.damageDisk(disk -> disk.flipByte("00000000.log", position));
-    emptied.forEach(Machine::wipeDisk); }
+    emptied.forEach(Machine::wipeDisk);
+  }
 
-private void restartIntoStall() { cluster.getScheduler().runFor(1000); cluster.getMachines().forEach(Machine::startProcess); assertStall(); }
+  private void restartIntoStall() {
+    cluster.getScheduler().runFor(1000);
+    cluster.getMachines().forEach(Machine::startProcess);
+    assertStall();
+  }
 
   /** Bug 102. The run has no invariants, since the plan gives up saved instructions. */
   @ParameterizedTest(name = "isRestarted={0}")
