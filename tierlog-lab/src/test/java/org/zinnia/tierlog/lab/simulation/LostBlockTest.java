@@ -481,6 +481,8 @@ class LostBlockTest {
   @Test
   void restoresArchivedBlocksWithoutReadingThemOnTheProtocolThread() {
     RepairCluster cluster = new RepairCluster(16);
+    // The newest segments stay local.
+    cluster.extendHistory();
     Machine machine = cluster.machines.getFirst();
     Map<Item, Object> expected = cluster.readItems(machine);
     long position = RepairCluster.findBatchPosition(machine, LOST_INDEX);

@@ -25,6 +25,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.Quorums;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -140,7 +141,7 @@ final class LeaderLink {
           default -> null;
         };
     ReplySet set = announced == null ? null : replies.takeSet(announced);
-    if (set != null) {
+    if (set != null && areReplySetsAffordable()) {
       sendReplySet(hubs == null ? members : hubs.listFirstHops(), set);
     }
     switch (message) {
@@ -193,6 +194,16 @@ final class LeaderLink {
   void onOwnVote(EngineMessage.Vote vote) {
     replies.addVote(outbox.getSelf(), vote);
     copyToCollectors(Map.of(outbox.getSelf(), vote));
+  }
+
+  /**
+   * A saturated leader that addresses every member limits the log, so it leaves replies to the
+   * committees. Packed replicas are bound by their total work instead.
+   */
+  private boolean areReplySetsAffordable() {
+    return usesHubs
+        || clock.getQueueDelayUs() <= StepClock.BUSY_QUEUE_DELAY_US
+        || Parameters.isPackedInterval(epoch.getParameters().blockIntervalMs());
   }
 
   private void sendReplySet(Collection<Integer> members, ReplySet set) {
