@@ -132,7 +132,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements InboundMe
     if (link.getTrafficClass() == TrafficClass.BULK) {
       congestionControl.onTick(hasSentSinceTick, isSendBufferFull && !padding.isFrameDue());
       hasSentSinceTick = false;
-      padding.tryStart(congestionControl::getSufficientWindowBytes);
+      if (link.mayPad()) {
+        padding.tryStart(congestionControl::getSufficientWindowBytes);
+      }
     }
     liveness.onTick();
     if (liveness.isExpired()) {

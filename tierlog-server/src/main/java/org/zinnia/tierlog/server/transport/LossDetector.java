@@ -19,13 +19,14 @@ final class LossDetector {
   /** The samples with new retransmissions, however many. */
   private int lossCount;
 
-  private int cleanSampleCount;
+  private int cleanSampleCount = MAX_CLEAN_SAMPLES;
+  private boolean wasSendBufferFull;
   private boolean wasTimedOut;
   private boolean isLossy;
 
   /**
-   * Takes one sample. A backlog needs only one retransmission, since CUBIC may by then send so
-   * little that the next two take many seconds. Every connection retransmits in time, so a window
+   * Takes one sample. A lasting backlog needs only one retransmission, of any cause, since CUBIC
+   * then takes many seconds to fill the link. Every connection retransmits in time, so a window
    * that allows a sufficient rate does not count as lossy.
    *
    * @param totalRetransmissions since the connection was opened
@@ -36,24 +37,20 @@ final class LossDetector {
       boolean isTimedOut,
       boolean isSendBufferFull,
       long windowBytesPerS) {
-    long newCount = totalRetransmissions - previousTotal;
+    boolean hasLost = totalRetransmissions > previousTotal;
     previousTotal = totalRetransmissions;
-    if (isTimedOut || wasTimedOut) {
-      // The retransmissions just before a timeout were probes into the same outage.
-      wasTimedOut = isTimedOut;
-      lossCount = 0;
-      return;
-    }
-    cleanSampleCount = newCount > 0 ? 0 : cleanSampleCount + 1;
-    if (cleanSampleCount >= MAX_CLEAN_SAMPLES) {
-      lossCount = 0;
+    cleanSampleCount = hasLost ? 0 : Math.min(cleanSampleCount + 1, MAX_CLEAN_SAMPLES);
+    boolean hasBacklog = isSendBufferFull && wasSendBufferFull && !isTimedOut;
+    if (cleanSampleCount == MAX_CLEAN_SAMPLES) {
       isLossy = false;
+    } else if (windowBytesPerS < SUFFICIENT_BYTES_PER_S && !isTimedOut) {
+      isLossy |= hasBacklog || lossCount >= MIN_LOSS_COUNT;
     }
-    // The new ones count only at the next sample, which shows whether a timeout has followed.
-    isLossy |=
-        lossCount >= (isSendBufferFull ? 1 : MIN_LOSS_COUNT)
-            && windowBytesPerS < SUFFICIENT_BYTES_PER_S;
-    lossCount += newCount > 0 ? 1 : 0;
+    // The retransmissions just before and after a timeout belong to the same outage.
+    boolean isReset = isTimedOut || wasTimedOut || cleanSampleCount == MAX_CLEAN_SAMPLES;
+    lossCount = isReset ? 0 : lossCount + (hasLost ? 1 : 0);
+    wasTimedOut = isTimedOut;
+    wasSendBufferFull = isSendBufferFull && !isTimedOut;
   }
 
   boolean isLossy() {
@@ -62,6 +59,6 @@ final class LossDetector {
 
   /** Returns whether a sample is needed although the connection has sent nothing new. */
   boolean needsSample() {
-    return wasTimedOut || isLossy || lossCount > 0;
+    return wasSendBufferFull || cleanSampleCount < MAX_CLEAN_SAMPLES;
   }
 }

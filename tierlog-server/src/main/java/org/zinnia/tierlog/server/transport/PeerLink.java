@@ -35,6 +35,9 @@ final class PeerLink {
   private static final int MIN_REDIAL_DELAY_MS = 50;
   private static final int MAX_REDIAL_DELAY_MS = 800;
 
+  /** After an outage, a backlog or a replay needs the link for up to about this long. */
+  private static final long PADDING_DELAY_NS = 60_000_000_000L;
+
   private final TransportContext context;
   private final LinkGroup group;
   private final SendQueues queues;
@@ -57,6 +60,9 @@ final class PeerLink {
 
   /** Whether a frame has expired since the last connection. */
   private boolean hasExpiredFrames;
+
+  private boolean hasConnected;
+  private long paddingStartNs = System.nanoTime();
 
   PeerLink(
       TransportContext context,
@@ -121,6 +127,10 @@ final class PeerLink {
     onWritable();
   }
 
+  boolean mayPad() {
+    return System.nanoTime() - paddingStartNs >= 0;
+  }
+
   boolean isInboxFull() {
     return inbox != null && inbox.isFull();
   }
@@ -181,6 +191,7 @@ final class PeerLink {
 
   void onConfirmed() {
     probe.resetState();
+    hasConnected = true;
     hasExpiredFrames = false;
     redialDelayMs = MIN_REDIAL_DELAY_MS;
   }
@@ -192,6 +203,9 @@ final class PeerLink {
   }
 
   void onClosed(Connection connection, @Nullable Throwable cause, boolean suggestsCrash) {
+    if (hasConnected) {
+      paddingStartNs = System.nanoTime() + PADDING_DELAY_NS;
+    }
     if (connection.equals(dialed)) {
       dialed = null;
     } else {

@@ -32,10 +32,11 @@ class LossDetectorTest {
 
   /** Bug 1521. */
   @Test
-  void ignoresTheRetransmissionsOfAnOutage() {
+  void ignoresTheRetransmissionsOfAnOutageUnlessABacklogLasts() {
     addSamples(1, 1, true, SMALL_WINDOW_BYTES_PER_S);
     detector.addSample(3, /* isTimedOut= */ true, true, SMALL_WINDOW_BYTES_PER_S);
-    addSamples(5, 90, true, SMALL_WINDOW_BYTES_PER_S);
+    addSamples(1, 90, true, SMALL_WINDOW_BYTES_PER_S);
+    addSamples(5, 91, false, SMALL_WINDOW_BYTES_PER_S);
     assertThat(detector.isLossy()).isFalse();
 
     addSamples(2, 91, true, SMALL_WINDOW_BYTES_PER_S);
