@@ -99,6 +99,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Protected keys](protected-keys.md)
 - [Reading the core against its promises](reading-the-core.md)
 - [Receipts, block times and statements](receipts-and-statements.md)
+- [Receivers choose their relay parents](receivers-choose-parents.md)
 - [Relays that measure their own queues](relay-congestion.md)
 - [Which relay and repair rules a promise needs](relay-rules.md)
 - [The speed of replay](replay.md)

@@ -103,7 +103,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
         mempool.offerBundle(sender, forward.route(), bundles.getFirst());
       }
 
-      case DisseminationMessage.RelayReport report -> publisher.onRelayReport(sender, report);
       default -> onMisbehavior(sender, "unexpected message for " + message.engine());
     }
   }
@@ -112,7 +111,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   public boolean acceptProposal(int sender, EngineMessage.Propose header) {
     boolean isAccepted = engine.acceptProposal(sender, header);
     if (isAccepted) {
-      publisher.onAccepted(header.proposal().getRef());
+      publisher.onAccepted(header.proposal());
     }
     return isAccepted;
   }
@@ -130,11 +129,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public @Nullable ProposalRef getMissingProposal() {
     return engine.getMissingProposal();
-  }
-
-  @Override
-  public List<Integer> listLiveHolders() {
-    return engine.listLiveHolders();
   }
 
   @Override
@@ -156,7 +150,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
       reportCommitted(commit.getCommitted());
     }
     mempool.setView(engine.getView(), engine.getLeader());
-    publisher.pollReport(engine.getLeader());
     isBundleOverdue = !lane.isDraining() && mempool.pollInclusion();
     if (engine.getLeader() == outbox.getSelf()) {
       mempool.onCertified(engine.getHighestCertificate().getRank());

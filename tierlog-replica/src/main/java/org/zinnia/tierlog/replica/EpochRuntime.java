@@ -15,7 +15,6 @@ import org.zinnia.tierlog.core.service.StreamCounters;
 import org.zinnia.tierlog.dissemination.lane.Dissemination;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
-import org.zinnia.tierlog.dissemination.relay.RelayExemption;
 import org.zinnia.tierlog.mempool.flow.ExecutionBacklog;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.mempool.queue.Mempool;
@@ -34,8 +33,6 @@ final class EpochRuntime {
   private final int self;
   private final int ownLane;
   private final TopLayer topLayer;
-  private final RelayExemption exemption;
-
   private final LoadMeter load;
   private final ExecutionBacklog backlog;
   private final List<Lane> lanes;
@@ -71,13 +68,6 @@ final class EpochRuntime {
             .mapToObj(lane -> new Lane(services.clock(), start, lane))
             .toList();
     this.topLayer = new TopLayer(services, store, start, lanes, counters, executedStates);
-    this.exemption =
-        new RelayExemption(
-            epoch.getValidators().getSize(),
-            () ->
-                topLayer.getEngine().getLeader() == self
-                    || topLayer.isCatchingUp()
-                    || isRecentlyDeposed());
     this.mempool =
         new Mempool(
             services.clock(),
@@ -92,12 +82,11 @@ final class EpochRuntime {
         new LaneEnvironment(
             epoch,
             lanes,
-            exemption,
             services.diskTrust()::inspectBatch,
             topLayer::isCatchingUp,
             topLayer::isLeadingThroughHubs,
-            load::isOverloaded);
-
+            load::isOverloaded,
+            topLayer.getEngine()::getLeader);
     this.dissemination =
         new Dissemination(
             services.clock(),
@@ -147,10 +136,6 @@ final class EpochRuntime {
     return topLayer;
   }
 
-  RelayExemption getRelayExemption() {
-    return exemption;
-  }
-
   LoadMeter getLoadMeter() {
     return load;
   }
@@ -182,7 +167,6 @@ final class EpochRuntime {
   /** Keeps what the previous epoch has measured of the load, which a reshuffle does not change. */
   void inheritLoad(EpochRuntime previous) {
     load.inheritLoad(previous.load);
-    exemption.inheritLoad(previous.exemption);
   }
 
   /** Puts back what an earlier incarnation had stored of this epoch and not committed. */
@@ -195,7 +179,7 @@ final class EpochRuntime {
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
 
     switch (message) {
-      case DisseminationMessage.LaneTips tips -> dissemination.onLaneTips(sender, tips);
+      case DisseminationMessage.BatchOffers _ -> dissemination.onMessage(sender, message, bundles);
       case PeerMessage.Scoped _ when message.engine().isTopLayer() ->
           topLayer.onMessage(sender, message);
 
@@ -214,7 +198,6 @@ final class EpochRuntime {
   @Nullable CommittedBlock commitNextBlock() {
     CommittedBlock block = topLayer.commitNextBlock();
     if (block != null) {
-      exemption.onCommitted(block);
       load.onCommitted(block, !topLayer.isCatchingUp());
       if (!topLayer.isCatchingUp()) {
         backlog.onCommitted(
@@ -236,8 +219,5 @@ final class EpochRuntime {
     topLayer.poll();
 
     dissemination.poll();
-    if (!topLayer.isCatchingUp() && !isRecentlyDeposed()) {
-      dissemination.pollGossip();
-    }
   }
 }

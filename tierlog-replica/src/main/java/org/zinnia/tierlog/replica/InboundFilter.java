@@ -45,7 +45,7 @@ public final class InboundFilter {
 
   /**
    * Only these peers' roles are checked. A reader runs ahead of the protocol thread, so the check
-   * drops the first batch that follows a new relay topology.
+   * drops the first batch that follows a change of leader.
    */
   private final BitSet wastefulSenders = new BitSet();
 
@@ -133,6 +133,11 @@ public final class InboundFilter {
     if (message instanceof DisseminationMessage.BatchRequest request) {
       synchronized (this) {
         peers.forEach(peer -> expectedSources.add(new Source(peer, request.engine().lane(), true)));
+      }
+    } else if (message instanceof DisseminationMessage.RelaySubscription subscription) {
+      synchronized (this) {
+        peers.forEach(
+            peer -> expectedSources.add(new Source(peer, subscription.engine().lane(), false)));
       }
     }
   }

@@ -413,7 +413,6 @@ public final class Replica {
           getEpoch().getParameters().roundTripMs());
     }
     replyCollector.extendInterest();
-    runtime.getRelayExemption().onSubmitted(bundle.getByteCount());
     return entry.submit(bundle);
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
@@ -21,7 +22,6 @@ import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.EngineMessage.ViewAnswer;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Vote;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MempoolMessage.BundleForward;
@@ -35,6 +35,7 @@ import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.ObjectGraph;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
+import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
@@ -174,7 +175,10 @@ class FaultyPeerTest {
 
     for (int member : others) {
       EngineId foreignLane = new EngineId(0, 1 - epoch.getLane(member));
-      Bytes frame = new DisseminationMessage.RelayReport(foreignLane, 0, false).toBytes();
+      Bytes frame =
+          new PeerMessage.Agreement(
+                  new EngineMessage.NonceRequest(foreignLane, new Nonce(0, 0), false))
+              .toBytes();
       deliverIf(leader, member, frame, _ -> true);
     }
     cluster.runFor(500, _ -> {});

@@ -44,7 +44,7 @@ final class RestartConnector {
     }
   }
 
-  /** Later relay topologies keep most of the first one's relay parents. */
+  /** A replica starts with its planned parents. */
   private static Set<Integer> listBatchSources(Epoch epoch, int self) {
     Set<Integer> sources = new LinkedHashSet<>();
     for (ValidatorSet committee : epoch.getCommitteesFrom(self)) {

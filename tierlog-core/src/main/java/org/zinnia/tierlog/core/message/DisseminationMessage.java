@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.message;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.ViewCertificate;
@@ -18,6 +19,7 @@ import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Domain;
 import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.BundleSummary;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -27,7 +29,9 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
    * A batch: proposed by the lane leader, pushed by a relay parent, or pulled.
    *
    * @param viewCertificate what {@link EngineMessage.Propose} carries, from the leader only
-   * @param pulled whether it answers a {@link BatchRequest}
+   * @param signature that of the batch's {@link BatchOffer}, or null if it answers a {@link
+   *     BatchRequest}. A relay that has fetched the batch pushes it with {@link
+   *     BatchOffer#NO_SIGNATURE}
    * @param chunkedBytes the size of the batch's first bundle if that has preceded this message in
    *     {@link Chunk}s, or else 0
    * @param body the bundles that have not been sent in chunks
@@ -35,7 +39,7 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
   record BatchDelivery(
       Proposal proposal,
       @Nullable ViewCertificate viewCertificate,
-      boolean pulled,
+      @Nullable Bytes signature,
       int chunkedBytes,
       Bytes body)
       implements DisseminationMessage {
@@ -43,10 +47,31 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
       Checks.checkRange("chunkedBytes", chunkedBytes, 0, Limits.MAX_BUNDLE_BYTES);
     }
 
-    /** Creates a delivery of the whole {@code body}. */
+    /** Creates a delivery of the whole {@code body}. A push has no signature yet. */
     public BatchDelivery(
         Proposal proposal, @Nullable ViewCertificate viewCertificate, boolean pulled, Bytes body) {
-      this(proposal, viewCertificate, pulled, 0, body);
+      this(proposal, viewCertificate, pulled ? null : BatchOffer.NO_SIGNATURE, 0, body);
+    }
+
+    /** Returns whether it answers a {@link BatchRequest}. */
+    public boolean pulled() {
+      return signature == null;
+    }
+
+    public boolean isSigned() {
+      return signature != null && !signature.equals(BatchOffer.NO_SIGNATURE);
+    }
+
+    /** Returns the offer that a push's signature belongs to. */
+    public BatchOffer createOffer() {
+      return BatchOffer.create(
+          proposal, Objects.requireNonNullElse(signature, BatchOffer.NO_SIGNATURE));
+    }
+
+    /** Returns this delivery as a push that {@code leader} has signed. */
+    public BatchDelivery withSignature(Epoch epoch, Signer leader) {
+      Bytes signed = BatchOffer.create(proposal, BatchOffer.NO_SIGNATURE).createMessage(epoch);
+      return new BatchDelivery(proposal, viewCertificate, leader.sign(signed), chunkedBytes, body);
     }
 
     @Override
@@ -126,64 +151,60 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
   /** A chunk in an answer to a {@link BatchRequest}. */
   record PulledChunk(EngineId engine, int offset, Bytes bytes) implements Chunk {}
 
-  /**
-   * A lane leader's choice of the committee members that forward its batches, from {@code
-   * firstHeight} on. It travels ahead of those batches, on the same connections.
-   *
-   * @param viewCertificate proves who leads; absent in the first view
-   * @param signature of {@link #createMessage}, with the leader's reply key
-   */
-  record RelayTopology(
-      EngineId engine,
-      @Nullable ViewCertificate viewCertificate,
-      long firstHeight,
-      RelayRoles roles,
-      Bytes signature)
-      implements DisseminationMessage {
-    public RelayTopology {
-      Checks.checkRange("firstHeight", firstHeight, 0, Limits.MAX_COUNTER);
-    }
-
-    static RelayTopology decodeFields(Decoder in) {
-      return new RelayTopology(
-          EngineId.decode(in),
-          in.readOptional(ViewCertificate::decode),
-          in.readLong(),
-          RelayRoles.decode(in),
-          in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES));
-    }
-
-    void encodeFields(Encoder out) {
-      out.write(engine).writeOptional(viewCertificate).writeLong(firstHeight);
-      out.write(roles).writeFixedBytes(signature);
-    }
-
-    public RelayTopology withSignature(Bytes leaderSignature) {
-      return new RelayTopology(engine, viewCertificate, firstHeight, roles, leaderSignature);
-    }
-
-    /** Returns the rank of the first batch that the relay topology applies to. */
-    public Rank getRank(Epoch epoch) {
-      return new Rank(
-          viewCertificate == null
-              ? epoch.getTerm().getFirstView()
-              : viewCertificate.statement().view(),
-          firstHeight);
-    }
-
-    /** Returns the bytes that the leader signs. */
-    public Bytes createMessage(Epoch epoch) {
-      return Domain.RELAY_TOPOLOGY.createMessage(
-          epoch.getClusterId(),
-          out ->
-              out.write(engine).write(getRank(epoch).view()).writeLong(firstHeight).write(roles));
-    }
-
+  /** A message that shares the connection of batches, and so stays in order with them. */
+  sealed interface RelayMessage extends DisseminationMessage {
     @Override
-    public TrafficClass getTrafficClass() {
+    default TrafficClass getTrafficClass() {
       return TrafficClass.BULK;
     }
   }
+
+  /** From a lane's new leader to every replica, so that entry replicas know whom to address. */
+  record ViewNotice(ViewCertificate certificate) implements RelayMessage {
+    @Override
+    public EngineId engine() {
+      return certificate.statement().engine();
+    }
+  }
+
+  /** From a lane's leader to its committee: the members that it sends large batches to. */
+  record RelayHubs(EngineId engine, List<Integer> hubs) implements RelayMessage {}
+
+  /**
+   * To a neighbour: the newest batch that the sender would push, for each lane that has advanced.
+   *
+   * @param engine that of the epoch's tier 2
+   * @param subscriberCount how many copies the sender uploads, over all busy lanes
+   */
+  record BatchOffers(EngineId engine, int subscriberCount, List<BatchOffer> offers)
+      implements RelayMessage {
+    public BatchOffers {
+      Checks.checkRange(
+          "subscriberCount", subscriberCount, 0, Limits.MAX_MEMBERS * Limits.MAX_COMMITTEES);
+      for (BatchOffer offer : offers) {
+        Checks.checkArgument(
+            !offer.engine().isTopLayer() && offer.engine().epoch() == engine.epoch(),
+            "offer is for %s, expected a lane of epoch %s",
+            offer.engine(),
+            engine.epoch());
+      }
+    }
+  }
+
+  /**
+   * Asks a replica to push a lane's batches from now on, and those above {@code received} that it
+   * still has in memory.
+   *
+   * @param includesSmall whether to push the batches that the leader sends to its whole committee
+   */
+  record RelaySubscription(EngineId engine, Rank received, boolean includesSmall)
+      implements RelayMessage {}
+
+  /** Refuses or ends the receiver's {@link RelaySubscription}. */
+  record RelayRefusal(EngineId engine) implements RelayMessage {}
+
+  /** Ends the sender's {@link RelaySubscription}. */
+  record RelayCancellation(EngineId engine) implements DisseminationMessage {}
 
   /** A lane's commit certificate, to tier 2's leader, down the relay, or to a replica that lags. */
   record LaneCommit(QuorumCertificate certificate) implements DisseminationMessage {
@@ -211,50 +232,6 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
     @Override
     public TrafficClass getTrafficClass() {
       return TrafficClass.BULK;
-    }
-  }
-
-  /** To a neighbour: the commit certificates, unverified, of batches that the sender holds. */
-  record LaneTips(EngineId engine, List<QuorumCertificate> commits)
-      implements DisseminationMessage {
-    public LaneTips {
-      for (QuorumCertificate commit : commits) {
-        EngineId lane = commit.statement().engine();
-        Checks.checkArgument(
-            commit.isCommit() && !lane.isTopLayer() && lane.epoch() == engine.epoch(),
-            "certificate of %s commits no batch of epoch %s",
-            lane,
-            engine.epoch());
-      }
-    }
-  }
-
-  /** Asks a relay parent to push nothing for a lease, or to resume. */
-  record RelayPause(EngineId engine, boolean isPaused) implements DisseminationMessage {}
-
-  /** Asks a neighbour to push a lane's batches for a lease, or to stop. */
-  record RelaySubscription(EngineId engine, boolean isActive) implements DisseminationMessage {}
-
-  /** Precedes a pushed batch. Its receiver answers with a {@link RelayEcho}. */
-  record RelayProbe(EngineId engine, long sentMs) implements DisseminationMessage {
-    @Override
-    public TrafficClass getTrafficClass() {
-      return TrafficClass.BULK;
-    }
-  }
-
-  record RelayEcho(EngineId engine, long sentMs) implements DisseminationMessage {}
-
-  /**
-   * Tells a lane's leader how much a member can relay.
-   *
-   * @param queueDelayMs how long its pushes wait behind earlier ones
-   * @param isExempt whether it asks to be left off the {@link RelayTopology} for a lease
-   */
-  record RelayReport(EngineId engine, int queueDelayMs, boolean isExempt)
-      implements DisseminationMessage {
-    public RelayReport {
-      Checks.checkRange("queueDelayMs", queueDelayMs, 0, Integer.MAX_VALUE);
     }
   }
 

@@ -151,7 +151,7 @@ public final class MessageReader {
           OrderingMessage.PromotionRequest _,
           OrderingMessage.MemberRecordReport _,
           OrderingMessage.Status _,
-          DisseminationMessage.LaneTips _,
+          DisseminationMessage.BatchOffers _,
           OrderingMessage.GroupBroadcast _,
           OrderingMessage.GroupReport _,
           OrderingMessage.ReplySet _,
@@ -170,9 +170,8 @@ public final class MessageReader {
   private static boolean hasValidLanes(Epoch epoch, PeerMessage.Scoped message) {
     return switch (message) {
       case OrderingMessage.Status status -> status.lanes().size() == epoch.getLaneCount();
-      case DisseminationMessage.LaneTips tips ->
-          tips.commits().stream()
-              .allMatch(commit -> commit.statement().engine().lane() < epoch.getLaneCount());
+      case DisseminationMessage.BatchOffers gossip ->
+          gossip.offers().stream().allMatch(offer -> offer.engine().lane() < epoch.getLaneCount());
       case OrderingMessage.GroupReport report ->
           report.statuses().values().stream().allMatch(status -> hasValidLanes(epoch, status));
       default -> message.engine().lane() < epoch.getLaneCount();

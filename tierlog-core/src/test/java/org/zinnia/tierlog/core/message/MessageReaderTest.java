@@ -3,13 +3,14 @@ package org.zinnia.tierlog.core.message;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchResponseEnd;
@@ -33,6 +34,7 @@ import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -114,26 +116,21 @@ class MessageReaderTest {
           new BatchDelivery(batch, null, true, body.getEncoding()),
           new LaneCommit(commit),
           new EvidenceReport(evidence),
-          new DisseminationMessage.RelayPause(LANE, true),
+          new DisseminationMessage.RelayCancellation(LANE),
           new BatchRequest(LANE, 4, batch.getParent(), ref, 1, new PrefixDigest(5, ref.hash())),
-          new DisseminationMessage.RelaySubscription(LANE, true),
+          new DisseminationMessage.RelaySubscription(LANE, new Rank(View.FIRST, 7), true),
           new DisseminationMessage.PulledChunk(LANE, 3, Bytes.encodeUtf8("chunk")),
           new DisseminationMessage.PushedChunk(
               LANE, batch.getView(), 2, 3, Bytes.encodeUtf8("chunk"), Bytes.wrap(new byte[64])),
-          new DisseminationMessage.RelayTopology(
-              LANE,
-              null,
-              4,
-              new RelayRoles(
-                  BitSet.valueOf(new long[] {6}),
-                  List.of(2, 16, 8, 16),
-                  BitSet.valueOf(new long[] {1}),
-                  new BitSet()),
-              Bytes.wrap(new byte[Ed25519Scheme.SIGNATURE_BYTES])),
-          new DisseminationMessage.LaneTips(TOP_LAYER, List.of()),
-          new DisseminationMessage.RelayReport(LANE, 70, true),
-          new DisseminationMessage.RelayProbe(LANE, 1234),
-          new DisseminationMessage.RelayEcho(LANE, 1234),
+          new BatchDelivery(batch, null, false, body.getEncoding()),
+          new DisseminationMessage.RelayRefusal(LANE),
+          new DisseminationMessage.RelayHubs(LANE, List.of(2, 3)),
+          new DisseminationMessage.ViewNotice(
+              new ViewCertificate(
+                  new ViewStatement(new View(1, 0), batch.createVoteStatement()),
+                  AggregateSignature.NONE)),
+          new DisseminationMessage.BatchOffers(
+              TOP_LAYER, 11, List.of(BatchOffer.create(batch, BatchOffer.NO_SIGNATURE))),
           new BatchResponseEnd(LANE),
           new BlockRequest(TOP_LAYER, 4, ref),
           new BlockResponse(TOP_LAYER, List.of(block, block), commit),
@@ -233,8 +230,8 @@ class MessageReaderTest {
             new BlockRequest(LANE, 0, ref),
             new BlockResponse(TOP_LAYER, List.of(batch), null),
             new OrderingMessage.Status(TOP_LAYER, 0, 0, List.of()),
-            new DisseminationMessage.RelayPause(TOP_LAYER, true),
-            new DisseminationMessage.RelayPause(new EngineId(0, 2), true))
+            new DisseminationMessage.RelayCancellation(TOP_LAYER),
+            new DisseminationMessage.RelayCancellation(new EngineId(0, 2)))
         .forEach(message -> assertMalformed(message, "is not valid for"));
   }
 

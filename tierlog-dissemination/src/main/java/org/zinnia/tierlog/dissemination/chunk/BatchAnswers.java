@@ -33,7 +33,7 @@ public final class BatchAnswers {
     Bytes remainder = body.slice(bundleBytes, body.getLength() - bundleBytes);
     messages.add(
         new DisseminationMessage.BatchDelivery(
-            batch.proposal(), null, true, bundleBytes, remainder));
+            batch.proposal(), null, null, bundleBytes, remainder));
     return messages;
   }
 

@@ -136,13 +136,6 @@ public final class Fetcher {
             /* maxRetryBudget= */ 0));
   }
 
-  /** Stops waiting for the current answer, unless it is from one of {@code livePeers}. */
-  public void abandonRequestUnlessTo(Collection<Integer> livePeers) {
-    if (!livePeers.contains(source)) {
-      source = NONE;
-    }
-  }
-
   /** Ends a request that has timed out, and returns whether another may be sent. */
   public boolean pollReady() {
     if (source != NONE && answerTimeout.hasExpired()) {
@@ -240,11 +233,6 @@ public final class Fetcher {
    */
   public int getMaxAnswerBytes() {
     return LONG_ANSWER_BYTES >> (2 * answerExponent);
-  }
-
-  /** Returns those of {@code peers} that are in this replica's region, and are not avoided. */
-  public List<Integer> filterNearbyPeers(Collection<Integer> peers) {
-    return peers.stream().filter(peer -> nearbyPeers.contains(peer) && !isAvoided(peer)).toList();
   }
 
   /** Declares whether the following requests are those of a replica that is catching up. */

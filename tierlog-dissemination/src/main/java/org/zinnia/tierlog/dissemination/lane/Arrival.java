@@ -1,9 +1,7 @@
 package org.zinnia.tierlog.dissemination.lane;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.message.ViewCertificate;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
@@ -13,7 +11,7 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  *
  * @param isRelayed whether a relay parent has pushed it, so that it was neither requested nor sent
  *     by its proposer
- * @param chunkedBytes how much of {@code body} this replica has already pushed in chunks
+ * @param push what to pass on
  */
 record Arrival(
     int sender,
@@ -21,10 +19,4 @@ record Arrival(
     Bytes body,
     List<VerifiedBundle> bundles,
     boolean isRelayed,
-    int chunkedBytes) {
-  DisseminationMessage.BatchDelivery createPush(@Nullable ViewCertificate viewCertificate) {
-    Bytes remainder = body.slice(chunkedBytes, body.getLength() - chunkedBytes);
-    return new DisseminationMessage.BatchDelivery(
-        proposal, viewCertificate, false, chunkedBytes, remainder);
-  }
-}
+    BatchDelivery push) {}

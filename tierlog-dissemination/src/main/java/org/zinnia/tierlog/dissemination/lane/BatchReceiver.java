@@ -1,11 +1,14 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.port.BatchRecord;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.StoredBatch;
+import org.zinnia.tierlog.dissemination.relay.Gossip;
 import org.zinnia.tierlog.dissemination.relay.Relay;
-import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -18,7 +21,13 @@ final class BatchReceiver {
   private final LaneChain chain;
   private final OrphanBuffer orphans;
   private final Relay relay;
-  private final RelayGate gate;
+  private final Gossip gossip;
+
+  /** The view of the last relayed batch. */
+  private View relayedView;
+
+  /** The stored batches, oldest first, that no signature covers yet. */
+  private final Deque<BatchDelivery> unprovenBatches = new ArrayDeque<>();
 
   BatchReceiver(
       int self,
@@ -26,7 +35,8 @@ final class BatchReceiver {
       LaneEnvironment environment,
       Lane lane,
       OrphanBuffer orphans,
-      Relay relay) {
+      Relay relay,
+      Gossip gossip) {
     this.self = self;
     this.store = store;
     this.environment = environment;
@@ -34,7 +44,8 @@ final class BatchReceiver {
     this.chain = lane.getChain();
     this.orphans = orphans;
     this.relay = relay;
-    this.gate = new RelayGate(chain, relay::pushBatch);
+    this.gossip = gossip;
+    this.relayedView = lane.getView();
   }
 
   /** Puts back a batch that an earlier incarnation stored. */
@@ -46,9 +57,20 @@ final class BatchReceiver {
     }
   }
 
-  /** Reports a batch that this replica's engine of the lane has accepted or committed. */
-  void onNamed(ProposalRef batch) {
-    gate.onNamed(batch);
+  /**
+   * Returns whether the leader's signature counts in {@code view}. Any liar could sign batches for
+   * an unproven view, and a replaced leader for its own, which therefore ends with the next one's
+   * first batch.
+   */
+  boolean isRelayable(View view) {
+    return !view.isAbove(lane.getView()) && !relayedView.isAbove(view);
+  }
+
+  /**
+   * Returns whether a push whose signature is absent or verified proves its batch and all below.
+   */
+  boolean isAuthentic(BatchDelivery push) {
+    return push.isSigned() && isRelayable(push.proposal().getView());
   }
 
   void addBatch(Arrival arrival) {
@@ -90,13 +112,36 @@ final class BatchReceiver {
     environment.batchInspector().accept(proposal);
     long position = store.appendBatch(proposal, arrival.body());
     lane.addBatch(sender, proposal, position, arrival.bundles());
-    if (!environment.isCatchingUp().getAsBoolean()) {
+    if (environment.isCatchingUp().getAsBoolean()) {
+      unprovenBatches.clear();
+    } else if (sender != self) {
+      relayBatch(arrival.push());
+    }
+  }
 
-      BatchDelivery push = arrival.createPush(null);
-      if (sender != self && lane.getCommittee().contains(self)) {
-        gate.onStored(push);
-      } else {
-        relay.pushBatch(push);
+  /**
+   * A batch that is not authentic is passed on once one that is descends from it. A liar could
+   * otherwise spread its own batches through correct relays.
+   */
+  private void relayBatch(BatchDelivery push) {
+    Proposal batch = push.proposal();
+    unprovenBatches.removeIf(other -> !chain.holds(other.proposal().getRef()));
+    if (!isAuthentic(push)) {
+      unprovenBatches.add(push);
+      while (unprovenBatches.size() > Relay.MAX_RECENT_COUNT
+          || unprovenBatches.stream().mapToLong(other -> other.body().getLength()).sum()
+              > Relay.MAX_RECENT_BYTES) {
+        unprovenBatches.removeFirst();
+      }
+    } else {
+      relayedView = batch.getView();
+      unprovenBatches.stream()
+          .filter(other -> chain.isAncestor(other.proposal().getRef(), batch.getRef()))
+          .forEach(relay::pushBatch);
+      unprovenBatches.clear();
+      relay.pushBatch(push);
+      if (!environment.isBusy(self)) {
+        gossip.addOffer(push.createOffer());
       }
     }
   }

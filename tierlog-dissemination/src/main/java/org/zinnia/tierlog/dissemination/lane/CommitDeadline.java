@@ -13,9 +13,9 @@ import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * Decides whether a lane's uncommitted batches predict what it will order. They are unsigned, so
- * the leader or a relay parent can make them up. A real batch of the current view is committed in
- * time and is never discarded, unless that view ends. Anything else ends the trust in them.
+ * Decides whether a lane's uncommitted batches predict what it will order. They need no signature,
+ * so the leader or a relay parent can make them up. A real batch of the current view is committed
+ * in time and is never discarded, unless that view ends. Anything else ends the trust in them.
  */
 final class CommitDeadline {
   /** Validators replace a leader whose commit takes one timeout. */

@@ -4,7 +4,11 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.core.message.BatchOffer;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchOffers;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
@@ -12,28 +16,22 @@ import org.zinnia.tierlog.core.port.StoredBatch;
 import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.dissemination.relay.Gossip;
+import org.zinnia.tierlog.dissemination.relay.PeerRecords;
 import org.zinnia.tierlog.dissemination.relay.Relay;
-import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
-import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
 /**
  * Brings the batches and commit certificates of one epoch's lanes to every replica. It fills each
- * {@link Lane}, by relay or else by repair.
+ * {@link Lane}, by relay or else by fetching.
  */
 public final class Dissemination {
-  /**
-   * One neighbour may subscribe to the number of lanes divided by this, which bounds the upload.
-   */
-  private static final int SUBSCRIPTION_SHARE_DIVISOR = 4;
-
   private final int self;
-  private final List<Lane> lanes;
-  private final int ownLane;
-  private final List<RelayTopologyHistory> topologies;
+  private final LaneEnvironment environment;
+  private final Gossip gossip;
+  private final PeerRecords peers;
   private final List<LaneRuntime> runtimes;
-  private final TipGossip gossip;
 
   public Dissemination(
       StepClock clock,
@@ -42,18 +40,10 @@ public final class Dissemination {
       BatchStore store,
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment) {
-    Epoch epoch = environment.epoch();
     this.self = outbox.getSelf();
-    this.lanes = environment.lanes();
-    this.ownLane = epoch.getLane(outbox.getSelf());
-    this.gossip = new TipGossip(clock, outbox, epoch, environment.lanes());
-    this.topologies =
-        epoch.getCommittees().stream()
-            .map(
-                committee ->
-                    new RelayTopologyHistory(outbox.getSelf(), misbehavior, epoch, committee))
-            .toList();
-
+    this.environment = environment;
+    this.gossip = new Gossip(clock, outbox, environment.epoch());
+    this.peers = new PeerRecords(clock, environment.epoch(), self, environment.isOverloaded());
     this.runtimes =
         environment.lanes().stream()
             .map(
@@ -66,10 +56,10 @@ public final class Dissemination {
                         misbehavior,
                         environment,
                         lane,
-                        topologies.get(lane.getIndex()),
-                        gossip::isNeighbor,
-                        this::maySubscribe))
+                        gossip,
+                        peers))
             .toList();
+
     // Lanes share only which peers are silent. With shared latencies, all would ask the same peer.
     List<Fetcher> fetchers = runtimes.stream().map(LaneRuntime::getFetcher).toList();
     for (Fetcher fetcher : fetchers) {
@@ -79,8 +69,8 @@ public final class Dissemination {
 
   /** Creates the voter of this replica's own lane, and routes the committee's messages to it. */
   public <T extends LaneVoter> T attachVoter(Keyring keys, Function<BatchPublisher, T> factory) {
-    LaneRuntime runtime = runtimes.get(ownLane);
-    T voter = factory.apply(runtime.createPublisher(keys, topologies));
+    LaneRuntime runtime = runtimes.get(environment.epoch().getLane(self));
+    T voter = factory.apply(runtime.createPublisher(keys));
     runtime.setVoter(voter);
     return voter;
   }
@@ -90,20 +80,12 @@ public final class Dissemination {
     runtimes.get(batch.lane()).restoreBatch(batch);
   }
 
-  /** Handles a message of one lane. */
+  /** Handles a message of one lane, or a neighbour's offers. */
   public void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
-    if (message instanceof DisseminationMessage.RelaySubscription subscription) {
-      onSubscription(sender, subscription);
-    } else {
-      getRuntime(message).onMessage(sender, message, bundles);
-    }
-  }
-
-  public void onLaneTips(int sender, DisseminationMessage.LaneTips tips) {
-    if (gossip.isNeighbor(sender)) {
-      for (QuorumCertificate commit : tips.commits()) {
-        runtimes.get(commit.statement().engine().lane()).onOffer(sender, commit);
-      }
+    switch (message) {
+      case BatchOffers offers -> onOffers(sender, offers);
+      case RelaySubscription subscription -> onSubscription(sender, subscription);
+      default -> getRuntime(message.engine()).onMessage(sender, message, bundles);
     }
   }
 
@@ -112,63 +94,57 @@ public final class Dissemination {
   }
 
   /** Returns the unordered batches that answer {@code request}. */
-  public List<StoredBatch> selectAnswer(DisseminationMessage.BatchRequest request) {
-    return getRuntime(request).selectAnswer(request);
+  public List<StoredBatch> selectAnswer(BatchRequest request) {
+    return getRuntime(request.engine()).selectAnswer(request);
   }
 
   /** Returns whether {@code sender} now has the role and the quota to make such a delivery. */
-  public boolean isExpected(int sender, DisseminationMessage.BatchDelivery delivery) {
-    return getRuntime(delivery).isExpected(sender, delivery);
+  public boolean isExpected(int sender, BatchDelivery delivery) {
+    return getRuntime(delivery.engine()).isExpected(sender, delivery);
   }
 
   /** Polls each lane, and the voter with its own. */
   public void poll() {
+    peers.onPoll();
     runtimes.forEach(LaneRuntime::poll);
+    gossip.poll(
+        () ->
+            runtimes.stream().mapToInt(runtime -> runtime.getRelay().countBusySubscribers()).sum());
   }
 
-  /** Offers the held commits to this replica's neighbours, if that is due. */
-  public void pollGossip() {
-    gossip.poll();
-  }
-
-  /** A neighbour that is refused goes on fetching. */
-  private void onSubscription(int sender, DisseminationMessage.RelaySubscription subscription) {
-    Relay relay = getRuntime(subscription).getRelay();
-    Lane lane = lanes.get(subscription.engine().lane());
-    if (lane.getLeader() == self && lane.getCommittee().contains(sender)) {
-      // A relay uploads one copy for each other lane. The leader does not relay, so it has that
-      // room.
-      relay.setSubscribed(
-          sender,
-          subscription.isActive()
-              && (relay.isSubscribed(sender) || relay.countSubscribers() < lanes.size() - 1));
-      return;
+  private void onOffers(int sender, BatchOffers message) {
+    if (gossip.isNeighbor(sender)) {
+      peers.setSubscriberCount(sender, message.subscriberCount());
+      for (BatchOffer offer : message.offers()) {
+        gossip.onOffer(sender, offer);
+        getRuntime(offer.engine()).onOffer(sender, offer);
+      }
     }
-    if (!gossip.isNeighbor(sender)) {
-      return;
+  }
+
+  private void onSubscription(int sender, RelaySubscription subscription) {
+    Relay relay = getRuntime(subscription.engine()).getRelay();
+    if (relay.isPlannedReceiver(sender)
+        || (gossip.isNeighbor(sender)
+            && countOtherLanes(sender, relay) < peers.getMaxLanesPerNeighbor())) {
+      relay.addSubscriber(sender, subscription);
+    } else if (gossip.isNeighbor(sender)) {
+      relay.refuseSubscriber(sender);
     }
-    long otherCount =
-        runtimes.stream()
-            .map(LaneRuntime::getRelay)
-            .filter(other -> !other.equals(relay) && other.isSubscribed(sender))
-            .count();
-    relay.setSubscribed(
-        sender,
-        subscription.isActive()
-            && hasRoomForSubscription(otherCount)
-            && lanes.get(ownLane).getLeader() != self);
   }
 
-  private boolean maySubscribe(int peer) {
-    return hasRoomForSubscription(
-        runtimes.stream().filter(runtime -> runtime.isSubstitute(peer)).count());
+  private long countOtherLanes(int neighbor, Relay relay) {
+    return runtimes.stream()
+        .map(LaneRuntime::getRelay)
+        .filter(
+            other ->
+                !other.equals(relay)
+                    && other.isSubscribed(neighbor)
+                    && !other.isPlannedReceiver(neighbor))
+        .count();
   }
 
-  private boolean hasRoomForSubscription(long subscriptionCount) {
-    return subscriptionCount * SUBSCRIPTION_SHARE_DIVISOR < lanes.size();
-  }
-
-  private LaneRuntime getRuntime(PeerMessage.Scoped message) {
-    return runtimes.get(message.engine().lane());
+  private LaneRuntime getRuntime(EngineId lane) {
+    return runtimes.get(lane.lane());
   }
 }

@@ -34,6 +34,7 @@ public final class Lane {
   private final TransferProgress transferProgress;
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
   private IntConsumer forgerListener = _ -> {};
+  private IntConsumer leaderListener = _ -> {};
   private LaneEvidence.@Nullable LostQuorum lostQuorum;
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
@@ -280,6 +281,10 @@ public final class Lane {
     forgerListener = listener;
   }
 
+  void setLeaderListener(IntConsumer listener) {
+    leaderListener = listener;
+  }
+
   /** Ignores the certificates of a forger, which would otherwise cost a pairing in each lane. */
   void rejectSender(int member) {
     if (certificates.rejectSource(new LaneCertificates.Source(member, false))) {
@@ -305,6 +310,10 @@ public final class Lane {
     orderListeners.add(listener);
   }
 
+  boolean hasRequired() {
+    return required != null;
+  }
+
   /** Returns what tier 2 has required since the last call. */
   @Nullable ProposalRef takeRequired() {
     ProposalRef batch = required;
@@ -314,11 +323,6 @@ public final class Lane {
 
   @Nullable QuorumCertificate getAwaitedCommit() {
     return awaited;
-  }
-
-  /** Returns a certificate of the highest held batch that is committed, ordered or not. */
-  @Nullable QuorumCertificate getHighestHeldCommit() {
-    return committed == null ? ordered : committed;
   }
 
   /** Returns whether the view has changed since the ordered tip last moved. */
@@ -335,6 +339,7 @@ public final class Lane {
       hasBatchOfView = false;
       transferProgress.onNewView();
       commitDeadline.onNewView(proven);
+      leaderListener.accept(leader);
     }
   }
 

@@ -1,12 +1,7 @@
 package org.zinnia.tierlog.dissemination.lane;
 
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -17,24 +12,25 @@ import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
-import org.zinnia.tierlog.dissemination.fetch.RepairDelay;
+import org.zinnia.tierlog.dissemination.relay.ParentSelector;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * Decides when the relay has failed to deliver a batch of one lane, and fetches it. A batch is
- * known to be missing when a block, a proposal, a certificate, a neighbour or a later batch names
- * it.
+ * Fetches the batches of one lane that no push will bring: those of a replay, those below a push,
+ * and those that a block, a proposal or a certificate names and that no neighbour has offered.
  */
 final class LaneRepair {
-  /**
-   * A relay parent that keeps delivering may lag by this multiple of the silence that it is
-   * allowed.
-   */
+  /** While pushes keep arriving, a batch may be missing for this many fetch delays. */
   private static final int MAX_LAG_FACTOR = 3;
+
+  /** An offered batch will be pushed, unless all who offer it withhold it. */
+  private static final int OFFERED_DELAY_FACTOR = 3;
 
   private final StepClock clock;
 
@@ -45,27 +41,26 @@ final class LaneRepair {
   private final LaneChain chain;
   private final OrphanBuffer orphans;
   private final Fetcher fetcher;
-  private final RepairDelay delay;
+  private final ParentSelector parents;
   private final ChunkAssembler assembler;
-  private final BooleanSupplier isOverloaded;
-  private final BooleanSupplier mayBypassHub;
 
-  /** Whether a peer would accept one more subscription of this replica. */
-  private final IntPredicate maySubscribe;
+  /** The last pushed batch whose chunks were missing. */
+  private @Nullable ProposalRef incompleteBatch;
 
-  /** By neighbour: the unverified certificate of a batch that it holds and this replica lacks. */
-  private final Map<Integer, QuorumCertificate> offers = new LinkedHashMap<>();
+  private int incompleteSender;
+
+  /** Of the last header that the leader has sent this validator without its body. */
+  private Rank announcedRank = new Rank(View.FIRST, 0);
+
+  // One such batch at a time measures by how much a push follows its header.
+  private @Nullable ProposalRef timedBatch;
+  private long timedHeaderMs;
+  private long bodyLagMs;
 
   /** The batch that has been missing the longest. */
   private @Nullable ProposalRef oldestMissing;
 
   private long missingSinceMs;
-
-  /** The height of the last batch that a relay parent was the first to deliver. */
-  private long parentHeight;
-
-  private long pushedHeight;
-  private long pushedMs;
 
   private long orderedMs;
 
@@ -75,9 +70,8 @@ final class LaneRepair {
   /** Whether fetches have overtaken the relay, so that waiting for it is useless. */
   private boolean isRelayBehind;
 
-  private boolean isViewChangeWaiting;
   private @Nullable BatchRequest request;
-  private long requestedMs;
+
   private @Nullable ProposalRef lastFetched;
 
   /** The size of the batches of the current answer so far. */
@@ -95,11 +89,8 @@ final class LaneRepair {
       Lane lane,
       OrphanBuffer orphans,
       ChunkAssembler assembler,
-      BooleanSupplier isOverloaded,
-      BooleanSupplier mayBypassHub,
-      IntPredicate maySubscribe) {
-    this.maySubscribe = maySubscribe;
-    this.mayBypassHub = mayBypassHub;
+      ParentSelector parents) {
+    this.parents = parents;
     this.assembler = assembler;
     this.clock = clock;
     this.store = store;
@@ -110,16 +101,8 @@ final class LaneRepair {
     this.chain = lane.getChain();
     this.orphans = orphans;
     this.fetcher = new Fetcher(clock, outbox, random, epoch, lane.getCommittee());
-    this.isOverloaded = isOverloaded;
-    this.delay = new RepairDelay(clock, timing, isOverloaded);
     this.orderedMs = clock.getNowMs();
     lane.addOrderListener(_ -> orderedMs = clock.getNowMs());
-  }
-
-  void onOffer(int neighbor, QuorumCertificate certificate) {
-    if (!chain.hasReached(certificate.getCommitted())) {
-      offers.put(neighbor, certificate);
-    }
   }
 
   Fetcher getFetcher() {
@@ -130,40 +113,40 @@ final class LaneRepair {
     return fetcher.isExpected(peer);
   }
 
-  /**
-   * Reports an expected batch, before it is stored.
-   *
-   * @param isParentPush false for a substitute's push, whose duplicates do not indicate congestion
-   */
-  void onDelivery(int sender, BatchDelivery delivery, boolean isParentPush) {
-    ProposalRef batch = delivery.proposal().getRef();
-    boolean isDuplicate = chain.hasReached(batch);
-
-    if (delivery.pulled()) {
-      fetcher.onAnswerPart(sender, delivery.body().getLength());
-      onFetched(sender, delivery.proposal(), isDuplicate);
-      if (fetcher.isSource(sender)) {
-        requestContinuation(sender, delivery.proposal());
-      }
-    } else {
-      pushedHeight = batch.height();
-      chunkDeadlineMs = 0;
-      if (isParentPush && isDuplicate && !isHubSuspected()) {
-        delay.onLatePush();
-      }
-      if (isParentPush && !isDuplicate) {
-        parentHeight = batch.height();
-      }
-
-      // A relay parent that is behind the log is not worth waiting for.
-      if (batch.height() > chain.getRoot().height()) {
-        pushedMs = clock.getNowMs();
-      }
-      // A substitute begins above a gap, which it will not fill.
-      if (isParentPush || chain.holds(delivery.proposal().getParent())) {
-        isRelayBehind &= isDuplicate && !batch.equals(chain.getNewest());
-      }
+  /** Reports a batch of an expected answer, before it is stored. */
+  void onPulledBatch(int sender, BatchDelivery delivery) {
+    fetcher.onAnswerPart(sender, delivery.body().getLength());
+    onFetched(sender, delivery.proposal());
+    if (fetcher.isSource(sender)) {
+      requestContinuation(sender, delivery.proposal());
     }
+  }
+
+  /** Reports a valid push, before it is stored. */
+  void onPushedBatch(ProposalRef batch, boolean isNew) {
+    chunkDeadlineMs = 0;
+    if (batch.equals(timedBatch)) {
+      bodyLagMs = Math.min(clock.getNowMs() - timedHeaderMs, timing.laneTimeoutMs());
+      timedBatch = null;
+    }
+    isRelayBehind &= !isNew && !batch.equals(chain.getNewest());
+  }
+
+  void onLargeHeader(Proposal batch) {
+    announcedRank = new Rank(batch.getView(), batch.getHeight());
+    if (timedBatch == null || chain.hasReached(timedBatch)) {
+      timedBatch = batch.getRef();
+      timedHeaderMs = clock.getNowMs();
+    }
+  }
+
+  void onIncompletePush(int sender, ProposalRef batch) {
+    incompleteBatch = batch;
+    incompleteSender = sender;
+  }
+
+  long getChunkDeadlineMs() {
+    return chunkDeadlineMs;
   }
 
   /**
@@ -225,102 +208,92 @@ final class LaneRepair {
    * Sends a request if one is due.
    *
    * @param voter this replica's engine of the lane, if it has one
-   * @param isUrgent see {@link LaneEnvironment#isRepairUrgent}
    */
-  void poll(@Nullable LaneVoter voter, boolean isCatchingUp, boolean isUrgent) {
-    ProposalRef neededForVote = voter == null ? null : voter.getMissingProposal();
-    offers
-        .entrySet()
-        .removeIf(
-            offer ->
-                chain.hasReached(offer.getValue().getCommitted())
-                    || fetcher.isAvoided(offer.getKey()));
+  void poll(
+      @Nullable LaneVoter voter,
+      boolean isCatchingUp,
+      long notBeforeMs) { // What tier 2 needs goes first, since the others may be unobtainable.
 
-    // What tier 2 needs goes first, since the others may be unobtainable.
     ProposalRef missing = lane.takeRequired();
+
+    boolean isForVote = false;
     QuorumCertificate proof = null;
     if (missing == null && !isCatchingUp) {
-      proof = neededForVote == null ? findMissingCommit() : null;
-      missing = proof == null ? neededForVote : proof.getCommitted();
+      missing = voter == null ? null : voter.getMissingProposal();
+      isForVote = missing != null;
+      proof = isForVote ? null : lane.getAwaitedCommit();
+      missing = proof == null ? missing : proof.getCommitted();
       missing = missing == null ? orphans.getNewest() : missing;
+      incompleteBatch =
+          incompleteBatch == null || chain.hasReached(incompleteBatch) ? null : incompleteBatch;
+      missing = missing == null ? incompleteBatch : missing;
     }
-
     if (missing == null || oldestMissing == null || chain.hasReached(oldestMissing)) {
-
       oldestMissing = missing == null ? null : orphans.findGap(missing);
       missingSinceMs = clock.getNowMs();
     }
-
-    // A view change waits for this batch, and the failed leader's relays will not deliver it.
-    List<Integer> liveHolders =
-        missing == null || isCatchingUp ? List.of() : listLiveHolders(voter, missing);
-    if (!liveHolders.isEmpty() && !isViewChangeWaiting) {
-      fetcher.abandonRequestUnlessTo(liveHolders);
+    if (missing == null) {
+      return;
     }
-    isViewChangeWaiting = !liveHolders.isEmpty();
-    if (missing != null
-        && (isFetchDue(isCatchingUp, isUrgent) || isViewChangeWaiting)
+
+    ProposalRef gap = orphans.findGap(missing);
+    boolean hasPushPassed = parents.hasPassed(Objects.requireNonNull(oldestMissing));
+    boolean isProposed = !new Rank(lane.getView(), oldestMissing.height()).isAbove(announcedRank);
+    boolean isPushExpected = !hasPushPassed && (parents.hasOffers() || isProposed);
+    long waitMs = isForVote ? 0 : getFetchDelayMs();
+    if (isPushExpected) {
+      waitMs =
+          parents.hasOffers()
+              ? OFFERED_DELAY_FACTOR * getFetchDelayMs()
+              : getFetchDelayMs() + 2 * bodyLagMs;
+    }
+    boolean isDue =
+        isCatchingUp
+            ? isRelayBehind || clock.isDue(missingSinceMs + getFetchDelayMs())
+            : hasPushPassed
+                || (isRelayBehind && !parents.hasOffers() && (isForVote || parents.isPaused()))
+                || isFetchDue(waitMs);
+    if (isDue
+        && (isRelayBehind || hasPushPassed || clock.isDue(notBeforeMs))
         && fetcher.pollReady()
-        && (proof == null || verifyProof(proof))) {
-      sendRequest(
-          orphans.findGap(missing), missing.equals(neededForVote), isCatchingUp, liveHolders);
+        && (proof == null || lane.verifyCertificate(proof))) {
+      sendRequest(gap, isCatchingUp, listHolders(gap, isPushExpected));
     }
   }
 
-  /** Lists the running peers that hold {@code missing}, if a new view starts from it. */
-  private List<Integer> listLiveHolders(@Nullable LaneVoter voter, ProposalRef missing) {
-    List<Integer> signers =
-        voter == null || voter.getMissingProposal() == null ? List.of() : voter.listLiveHolders();
-    return signers.isEmpty()
-        ? orphans.listViewBaseHolders(orphans.findGap(missing)).stream()
-            .filter(peer -> !fetcher.isAvoided(peer))
-            .toList()
-        : signers;
+  /** A peer that has pushed a later batch holds {@code gap}, but a busy leader is asked last. */
+  private List<Integer> listHolders(ProposalRef gap, boolean isPushExpected) {
+    ProposalRef above = orphans.getNewest();
+    if (gap.equals(incompleteBatch)) {
+      return List.of(incompleteSender);
+    }
+    if (isPushExpected) {
+      return parents.hasOffers() ? parents.listOfferers() : List.of(lane.getLeader());
+    }
+    return above == null ? List.of() : orphans.listHolders(orphans.findGap(above));
   }
 
   /**
-   * Fetching what is merely queued doubles the traffic just when replicas are busiest, so a relay
-   * parent that is still delivering the batches below the missing one gets more time.
+   * Fetching what is merely queued doubles the traffic just when replicas are busiest, so the relay
+   * gets more time while it makes progress.
    */
-  private boolean isFetchDue(boolean isCatchingUp, boolean isUrgent) {
-    // A relay parent that has passed the batch, or is paused, does not have it in its queue.
-    if (isCatchingUp || pushedHeight >= Objects.requireNonNull(oldestMissing).height()) {
-      return isRelayBehind || clock.isDue(missingSinceMs + timing.repairDelayMs());
-    }
-    long delayMs = isRelayBehind && !delay.isLengthened() ? 0 : delay.getDelayMs();
-    long silentSinceMs = isRelayBehind ? pushedMs : Math.max(missingSinceMs, pushedMs);
-    long maxLagMs = isUrgent ? timing.repairDelayMs() : MAX_LAG_FACTOR * delayMs;
-    return clock.isDue(chunkDeadlineMs)
-        && clock.isDue(Math.min(silentSinceMs + delayMs, missingSinceMs + maxLagMs));
+  private boolean isFetchDue(long waitMs) {
+    long delayMs = parents.computeDelayMs(0) + waitMs;
+    long startMs =
+        Math.clamp(
+            parents.getProgressMs(),
+            missingSinceMs,
+            missingSinceMs + (MAX_LAG_FACTOR - 1) * delayMs);
+    return clock.isDue(chunkDeadlineMs) && clock.isDue(startMs + delayMs);
   }
 
-  private @Nullable QuorumCertificate findMissingCommit() {
-    return offers.isEmpty() ? lane.getAwaitedCommit() : offers.get(listOfferers().getFirst());
+  private long getFetchDelayMs() {
+    return clock.applyPace(timing).repairDelayMs();
   }
 
-  /** Lists the neighbours that are ahead, the furthest first. */
-  private List<Integer> listOfferers() {
-    return offers.entrySet().stream()
-        .sorted(Comparator.comparingLong(offer -> -offer.getValue().getCommitted().height()))
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  /** A correct neighbour passes on certificates unchecked, so an invalid one is no misbehaviour. */
-  private boolean verifyProof(QuorumCertificate proof) {
-    boolean isValid = lane.verifyCertificate(proof);
-    if (!isValid && !offers.isEmpty()) {
-      fetcher.avoidPeer(listOfferers().getFirst());
-    }
-    return isValid;
-  }
-
-  private void sendRequest(
-      ProposalRef target, boolean isForVote, boolean isCatchingUp, List<Integer> liveHolders) {
+  private void sendRequest(ProposalRef target, boolean isCatchingUp, List<Integer> likelyHolders) {
     orphans.onRequested(target);
     fetcher.setReplaying(isCatchingUp);
-    requestedMs = clock.getNowMs();
-
     answerBytes = 0;
     request =
         new BatchRequest(
@@ -330,45 +303,8 @@ final class LaneRepair {
             target,
             fetcher.getMaxAnswerBytes(),
             assembler.prepareResumption());
-
-    if (!liveHolders.isEmpty()) {
-      fetcher.sendRequest(liveHolders, lane.getLeader(), request);
-      return;
-    }
     fetcher.sendRequest(
-        isCatchingUp ? fetcher.getReplaySources() : listLikelyHolders(isForVote),
-        lane.getLeader(),
-        request);
-  }
-
-  private List<Integer> listLikelyHolders(boolean isForVote) {
-    // Unless a hub is the cause, a late batch means a busy leader, which is then not asked first.
-    // In an overload, answers to its validators would keep the leader late.
-    boolean isRelaySilent =
-        isRelayBehind || clock.getNowMs() - Math.max(missingSinceMs, pushedMs) >= getHubTimeoutMs();
-    if (isForVote
-        && !fetcher.isAvoided(lane.getLeader())
-        && (isHubSuspected() || (isRelaySilent && !isOverloaded.getAsBoolean()))) {
-      return List.of(lane.getLeader());
-    }
-
-    List<Integer> offerers = listOfferers();
-    List<Integer> nearby = fetcher.filterNearbyPeers(offerers);
-    List<Integer> subscribable = nearby.stream().filter(maySubscribe::test).toList();
-    if (!subscribable.isEmpty()) {
-      return subscribable;
-    }
-    return nearby.isEmpty() ? offerers : nearby;
-  }
-
-  /** Returns whether a late batch is attributed to this validator's hub, and not to congestion. */
-  boolean isHubSuspected() {
-    return mayBypassHub.getAsBoolean() && !delay.isLengthened();
-  }
-
-  /** Leaves time for a vote and a commit vote of the most distant members. */
-  private int getHubTimeoutMs() {
-    return timing.roundTripMs() * 3 / 2;
+        isCatchingUp ? fetcher.getReplaySources() : likelyHolders, lane.getLeader(), request);
   }
 
   /** Returns the highest held batch that is likely to be an ancestor of the missing one. */
@@ -389,7 +325,7 @@ final class LaneRepair {
         : lastFetched;
   }
 
-  private void onFetched(int sender, Proposal batch, boolean isDuplicate) {
+  private void onFetched(int sender, Proposal batch) {
 
     if (request == null || !chain.holds(batch.getParent())) {
       return;
@@ -400,16 +336,9 @@ final class LaneRepair {
       lastFetched = batch.getRef();
       isOnOtherBranch |= batch.getHeight() <= request.held().height();
     }
-    if (!isDuplicate) {
+    if (!chain.hasReached(batch.getRef())) {
       isRelayBehind = true;
       fetcher.onProgress(sender);
-    } else if (batch.getHeight() > request.held().height() && batch.getHeight() <= parentHeight) {
-      long answerMs = clock.getNowMs() - requestedMs;
-      // Otherwise a hub and one more liar could lengthen the delay, and slow down every vote.
-      if (!isHubSuspected()
-          || (sender == lane.getLeader() && answerMs > timing.requestTimeoutMs())) {
-        delay.onOvertakenAnswer(answerMs);
-      }
     }
   }
 }

@@ -1,13 +1,24 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.BatchOffer;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchResponseEnd;
+import org.zinnia.tierlog.core.message.DisseminationMessage.InvalidBatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.LaneCommit;
+import org.zinnia.tierlog.core.message.DisseminationMessage.PulledChunk;
+import org.zinnia.tierlog.core.message.DisseminationMessage.PushedChunk;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayCancellation;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayHubs;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayRefusal;
+import org.zinnia.tierlog.core.message.DisseminationMessage.ViewNotice;
 import org.zinnia.tierlog.core.message.PeerMessage;
 import org.zinnia.tierlog.core.port.BatchStore;
 import org.zinnia.tierlog.core.port.Keyring;
@@ -16,17 +27,20 @@ import org.zinnia.tierlog.core.service.MisbehaviorRecord;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.chunk.ChunkAssembler;
 import org.zinnia.tierlog.dissemination.fetch.Fetcher;
+import org.zinnia.tierlog.dissemination.relay.Gossip;
+import org.zinnia.tierlog.dissemination.relay.ParentSelector;
+import org.zinnia.tierlog.dissemination.relay.PeerRecords;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
-import org.zinnia.tierlog.dissemination.relay.PushSources;
 import org.zinnia.tierlog.dissemination.relay.Relay;
-import org.zinnia.tierlog.dissemination.relay.RelayReporter;
-import org.zinnia.tierlog.dissemination.relay.RelayTopologyHistory;
+import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
-import org.zinnia.tierlog.protocol.agreement.Rank;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
@@ -41,17 +55,28 @@ final class LaneRuntime {
   private final MisbehaviorRecord misbehavior;
   private final LaneEnvironment environment;
   private final Lane lane;
-  private final RelayTopologyHistory topologies;
-  private final IntPredicate isNeighbor;
+  private final ValidatorSet committee;
+  private final Gossip gossip;
+  private final PeerRecords peers;
   private final Relay relay;
-  private final PushSources sources;
+  private final ParentSelector parents;
   private final OrphanBuffer orphans;
   private final BatchReceiver receiver;
   private final ChunkAssembler assembler;
   private final LaneRepair repair;
 
+  /** The members that have passed on an invalid proof of a view, and get no further check. */
+  private final BitSet invalidProofSenders = new BitSet();
+
   /** Present in the lane of this replica's own committee. */
   private @Nullable LaneVoter voter;
+
+  private boolean isFirstPoll = true;
+  private @Nullable QuorumCertificate offeredCommit;
+  private long commitOfferedMs;
+
+  /** The last push whose chunks were missing. Its signature lets the fetched batch be relayed. */
+  private @Nullable BatchDelivery incompletePush;
 
   LaneRuntime(
       StepClock clock,
@@ -61,67 +86,58 @@ final class LaneRuntime {
       MisbehaviorRecord misbehavior,
       LaneEnvironment environment,
       Lane lane,
-      RelayTopologyHistory topologies,
-      IntPredicate isNeighbor,
-      IntPredicate maySubscribe) {
+      Gossip gossip,
+      PeerRecords peers) {
     Epoch epoch = environment.epoch();
-    ValidatorSet committee = lane.getCommittee();
+    int self = outbox.getSelf();
     this.clock = clock;
     this.outbox = outbox;
     this.misbehavior = misbehavior;
     this.environment = environment;
     this.lane = lane;
-    this.topologies = topologies;
-    this.isNeighbor = isNeighbor;
-    this.relay = new Relay(clock, outbox, epoch, committee, topologies);
-    this.sources = new PushSources(clock, outbox, epoch.getParameters(), committee.getEngine());
-    this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
-    this.receiver = new BatchReceiver(outbox.getSelf(), store, environment, lane, orphans, relay);
-    this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
-    this.repair =
-        new LaneRepair(
+    this.committee = lane.getCommittee();
+    this.gossip = gossip;
+    this.peers = peers;
+    RelayPlan plan = RelayPlan.createFirst(epoch, committee);
+
+    this.relay = new Relay(clock, outbox, epoch, committee, plan, () -> environment.isBusy(self));
+    this.parents =
+        new ParentSelector(
             clock,
             outbox,
-            random,
-            store,
             epoch,
-            lane,
-            orphans,
-            assembler,
-            environment.isOverloaded(),
-            topologies::mayBypassHub,
-            peer -> sources.isSubstitute(peer) || maySubscribe.test(peer));
+            committee,
+            lane.getChain(),
+            lane.getChain()::getNewest,
+            peers,
+            plan.getRelayParent(self));
+    this.orphans = new OrphanBuffer(epoch.getParameters().laneWindowBytes() / 2);
+    this.receiver = new BatchReceiver(self, store, environment, lane, orphans, relay, gossip);
+    this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
+    this.repair =
+        new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, parents);
     lane.addOrderListener(this::onOrdered);
+    lane.setLeaderListener(parents::setLeader);
     lane.setForgerListener(
         member -> environment.lanes().forEach(other -> other.rejectSender(member)));
   }
 
-  BatchPublisher createPublisher(Keyring keys, List<RelayTopologyHistory> topologiesByLane) {
+  BatchPublisher createPublisher(Keyring keys) {
     Epoch epoch = environment.epoch();
-    ValidatorSet committee = lane.getCommittee();
-    RelayReporter reporter =
-        new RelayReporter(
-            clock, outbox, epoch, committee.getEngine(), relay, environment.exemption());
-    ProposalSender sender =
-        new ProposalSender(
-            clock,
-            outbox,
-            keys,
-            epoch,
-            committee,
-            relay,
-            topologiesByLane,
-            index -> environment.lanes().get(index).isSuspended());
     return new BatchPublisher(
         outbox.getSelf(),
         clock,
-        epoch.getParameters().laneTimeoutMs(),
-        lane.getChain(),
-        environment.isCatchingUp(),
-        receiver,
-        relay,
-        reporter,
-        sender);
+        epoch.getTiming(),
+        this,
+        view ->
+            new ProposalSender(
+                clock,
+                outbox,
+                keys.selectKeys(epoch.getConfiguration()).replySigner(),
+                epoch,
+                committee,
+                environment.topLayerLeader(),
+                view));
   }
 
   void setVoter(LaneVoter ownVoter) {
@@ -134,29 +150,35 @@ final class LaneRuntime {
     receiver.restoreBatch(stored);
   }
 
+  void addOwnBatch(Arrival batch) {
+    lane.followView(batch.proposal().getView());
+    receiver.addBatch(batch);
+  }
+
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles) {
     if (lane.isSuspended()) {
       return;
     }
-
     switch (message) {
-      case BatchDelivery delivery -> onBatch(sender, delivery, bundles);
-      case DisseminationMessage.InvalidBatchDelivery delivery -> {
+      case BatchDelivery delivery when delivery.pulled() ->
+          onPulledBatch(sender, delivery, bundles);
+      case BatchDelivery delivery -> onPushedBatch(sender, delivery, bundles);
+      case InvalidBatchDelivery delivery -> {
         misbehavior.reportMisbehavior(sender, "unauthorised bundle in " + delivery.proposal());
         lane.onInvalidBatch(sender, delivery);
       }
-      case DisseminationMessage.PushedChunk chunk -> onPushedChunk(sender, chunk);
-      case DisseminationMessage.PulledChunk chunk -> repair.onPulledChunk(sender, chunk);
-      case DisseminationMessage.BatchResponseEnd _ -> repair.onAnswerEnd(sender);
-      case DisseminationMessage.LaneCommit commit ->
-          lane.offerCertificate(sender, false, commit.certificate());
-      case DisseminationMessage.RelayTopology topology -> {
-        topologies.addTopology(sender, topology);
-        lane.followView(topologies.getLatestView());
+      case PushedChunk chunk -> onPushedChunk(sender, chunk);
+      case PulledChunk chunk -> repair.onPulledChunk(sender, chunk);
+      case BatchResponseEnd _ -> repair.onAnswerEnd(sender);
+      case LaneCommit(QuorumCertificate commit) -> lane.offerCertificate(sender, false, commit);
+      case ViewNotice(ViewCertificate proof) -> {
+        if (sender == committee.getLeader(proof.statement().view())) {
+          followProof(sender, proof, proof.statement().view());
+        }
       }
-      case DisseminationMessage.RelayPause pause -> relay.setPaused(sender, pause.isPaused());
-      case DisseminationMessage.RelayProbe probe -> relay.onProbe(sender, probe);
-      case DisseminationMessage.RelayEcho echo -> relay.onEcho(sender, echo);
+      case RelayHubs notice -> onHubs(sender, notice.hubs());
+      case RelayRefusal _ -> parents.onRefusal(sender);
+      case RelayCancellation _ -> relay.removeSubscriber(sender);
       case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
       default ->
           misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());
@@ -164,7 +186,7 @@ final class LaneRuntime {
   }
 
   /** Returns the unordered batches up to a request's target, or without it the committed ones. */
-  List<StoredBatch> selectAnswer(DisseminationMessage.BatchRequest request) {
+  List<StoredBatch> selectAnswer(BatchRequest request) {
     ProposalRef target = request.target();
     ProposalRef tip = lane.getChain().hasReached(target) ? target : lane.getStatus().committed();
     return lane.getChain().getPath(0, tip).stream()
@@ -177,7 +199,7 @@ final class LaneRuntime {
   boolean isExpected(int sender, BatchDelivery delivery) {
     return delivery.pulled()
         ? repair.isExpected(sender)
-        : (sender == lane.getLeader() || isPushSource(sender))
+        : (sender == lane.getLeader() || parents.isPushSource(sender))
             && lane.getChain().getQuotas().mayPush(sender);
   }
 
@@ -185,17 +207,33 @@ final class LaneRuntime {
     return repair.getFetcher();
   }
 
-  boolean isSubstitute(int member) {
-    return sources.isSubstitute(member);
-  }
-
   Relay getRelay() {
     return relay;
   }
 
-  /** Reports the certificate of a batch that a neighbour holds. */
-  void onOffer(int neighbor, QuorumCertificate certificate) {
-    repair.onOffer(neighbor, certificate);
+  /** Reports a neighbour's offer, whose signature is unverified. */
+  void onOffer(int neighbor, BatchOffer offer) {
+    if (!lane.isSuspended()
+        && !environment.isCatchingUp().getAsBoolean()
+        && receiver.isRelayable(offer.view())) {
+      parents.onOffer(neighbor, offer);
+    }
+  }
+
+  /** Reports a header that this replica's engine has accepted from its leader. */
+  void onHeader(Proposal batch) {
+    lane.followView(batch.getView());
+    if (RelayPlan.isLarge(committee, batch)) {
+      repair.onLargeHeader(batch);
+    }
+  }
+
+  /** Passes on a verified commit if the lane idles after it, so that no header will carry it. */
+  void relayCommit(QuorumCertificate commit) {
+    if (!environment.isCatchingUp().getAsBoolean()
+        && !lane.getChain().hasContentAbove(commit.getCommitted().height())) {
+      relay.pushCommit(new LaneCommit(commit));
+    }
   }
 
   void onConnectionLost(int member) {
@@ -209,21 +247,60 @@ final class LaneRuntime {
     if (lane.isSuspended()) {
       return;
     }
-
     boolean isCatchingUp = environment.isCatchingUp().getAsBoolean();
     if (voter != null) {
+      if (isFirstPoll) {
+        // It changes nothing, but the transport finds out if the first leader's process is down.
+        isFirstPoll = false;
+        outbox.send(lane.getLeader(), new RelayCancellation(committee.getEngine()));
+      }
       voter.poll();
     }
-    sources.poll(isCatchingUp);
     relay.poll();
     lane.poll();
     orphans.removePassed(lane.getChain());
-    repair.poll(voter, isCatchingUp, environment.isRepairUrgent().getAsBoolean());
+    if (!isCatchingUp) {
+      offerStalledCommit();
+    }
+    // Pushes resume once they would extend the chain.
+    boolean isReplaying = isCatchingUp || (parents.isPaused() && lane.hasRequired());
+    parents.poll(isReplaying && voter == null, repair.getChunkDeadlineMs());
+    repair.poll(voter, isCatchingUp, peers.getResumedMs());
   }
 
-  private void onPushedChunk(int sender, DisseminationMessage.PushedChunk chunk) {
+  private void onHubs(int sender, List<Integer> members) {
+    if (voter != null
+        && sender == lane.getLeader()
+        && members.size() < committee.getSize()
+        && members.stream().allMatch(member -> member != sender && committee.contains(member))) {
+
+      parents.setHubs(members);
+    }
+  }
+
+  /**
+   * Replacing a leader of tier 2 that censors an idle lane takes a quorum that knows its last
+   * commit, which no header carries and a relay parent may have withheld.
+   */
+  private void offerStalledCommit() {
+    QuorumCertificate commit = lane.getCommitted();
+    int timeoutMs = clock.applyPace(environment.epoch().getTiming()).laneTimeoutMs();
+    if (commit != null
+        && !commit.equals(offeredCommit)
+        && lane.getWaitingMs() > 0
+        && clock.isDue(
+            Math.max(clock.getNowMs() - lane.getWaitingMs(), commitOfferedMs) + timeoutMs / 2)
+        && !lane.getChain().hasContentAbove(commit.getCommitted().height())
+        && lane.verifyCertificate(commit)) {
+      offeredCommit = commit;
+      commitOfferedMs = clock.getNowMs();
+      gossip.offerCommit(commit);
+    }
+  }
+
+  private void onPushedChunk(int sender, PushedChunk chunk) {
     if (chunk.view().equals(lane.getView())
-        && (sender == lane.getLeader() || isPushSource(sender))
+        && (sender == lane.getLeader() || parents.isPushSource(sender))
         && lane.getChain().getQuotas().hasRoomForChunk(lane.hasNewViewSinceOrdered())
         && assembler.addPushedChunk(sender, chunk)) {
       lane.onChunk(chunk);
@@ -232,78 +309,110 @@ final class LaneRuntime {
     }
   }
 
-  private void onBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
-    if (!(delivery.pulled() ? repair.isExpected(sender) : acceptPush(sender, delivery))) {
+  private void onPulledBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
+    if (!repair.isExpected(sender)) {
       return;
     }
-    Proposal proposal = delivery.proposal();
-    boolean isNew = !lane.getChain().hasReached(proposal.getRef());
-    boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
-    Arrival arrival = null;
-    if (delivery.chunkedBytes() == 0) {
-      arrival = new Arrival(sender, proposal, delivery.body(), bundles, isRelayed, 0);
-    } else if (isNew) {
-      BatchBody body = assembler.assembleBody(sender, delivery, bundles);
-      if (body == null) {
-        return;
-      }
-      int pushedBytes = delivery.pulled() ? 0 : delivery.chunkedBytes();
-      arrival =
-          new Arrival(
-              sender, proposal, body.getEncoding(), body.getBundles(), isRelayed, pushedBytes);
+    Proposal batch = delivery.proposal();
+    boolean isNew = !lane.getChain().hasReached(batch.getRef());
+    Arrival arrival =
+        isNew || delivery.chunkedBytes() == 0 ? assembleBatch(sender, delivery, bundles) : null;
+    if (arrival != null || !isNew) {
+      repair.onPulledBatch(sender, delivery);
     }
-    repair.onDelivery(sender, delivery, isParentPush(sender, delivery));
-    updateSources(sender, delivery, isNew);
     if (arrival != null) {
       receiver.addBatch(arrival);
     }
   }
 
-  private void updateSources(int sender, BatchDelivery delivery, boolean isNew) {
-    if (isParentPush(sender, delivery)) {
-      boolean isNewest = delivery.proposal().getRef().equals(lane.getChain().getNewest());
-      sources.onParentPush(sender, !isNew && !isNewest);
-    } else if (isNew && maySubstitute(sender) && !environment.isCatchingUp().getAsBoolean()) {
-      sources.onFirstDelivery(sender);
+  private void onPushedBatch(int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
+    Proposal batch = delivery.proposal();
+    boolean isNew =
+        !lane.getChain().hasReached(batch.getRef()) && !orphans.contains(batch.getRef());
+    if (acceptPush(sender, delivery) && (!isNew || verifyPush(sender, delivery))) {
+      parents.onPush(sender, delivery, isNew, receiver.isAuthentic(delivery));
+      repair.onPushedBatch(batch.getRef(), isNew);
+      if (isNew && lane.getChain().holds(batch.getParent())) {
+        peers.onChainExtended();
+      }
+      Arrival arrival = isNew ? assembleBatch(sender, delivery, bundles) : null;
+      if (arrival != null) {
+        receiver.addBatch(arrival);
+      } else if (isNew) {
+        incompletePush = delivery;
+        repair.onIncompletePush(sender, batch.getRef());
+      }
     }
-  }
-
-  private boolean isParentPush(int sender, BatchDelivery delivery) {
-    return !delivery.pulled()
-        && (topologies.isRelayParentOf(sender, delivery.proposal())
-            || !sources.isSubstitute(sender));
-  }
-
-  private boolean maySubstitute(int member) {
-    return isNeighbor.test(member) || (member == lane.getLeader() && repair.isHubSuspected());
-  }
-
-  private boolean isPushSource(int member) {
-    return sources.isSubstitute(member) || topologies.isRelayParent(member);
+    parents.cancelIfUnexpected(sender);
   }
 
   /** A voter takes a batch from its leader, and every replica takes one from its relay parent. */
   private boolean acceptPush(int sender, BatchDelivery delivery) {
-    Proposal proposal = delivery.proposal();
+    Proposal batch = delivery.proposal();
     boolean isAuthorized =
-        (voter != null && sender == lane.getCommittee().getLeader(proposal.getView()))
+        (voter != null && delivery.isSigned() && sender == committee.getLeader(batch.getView()))
             ? voter.acceptProposal(
-                sender, new EngineMessage.Propose(proposal, delivery.viewCertificate()))
-            : isPushSource(sender);
-    if (voter == null && environment.isCatchingUp().getAsBoolean()) {
-      sources.pauseRelayParent(sender);
-    }
+                sender, new EngineMessage.Propose(batch, delivery.viewCertificate()))
+            : parents.isPushSource(sender);
     return isAuthorized && lane.getChain().getQuotas().mayPush(sender);
   }
 
-  private void onOrdered(LaneTip tip) {
+  /** Returns whether the batch's signature is absent or valid. */
+  private boolean verifyPush(int sender, BatchDelivery delivery) {
+    Proposal batch = delivery.proposal();
+    if (peers.isForger(sender)) {
+      return false;
+    }
+    if (delivery.isSigned() && !delivery.createOffer().verifySignature(environment.epoch())) {
+      peers.markForger(sender);
+      misbehavior.reportMisbehavior(sender, "invalid signature of " + batch);
+      return false;
+    }
+    followProof(sender, batch.getJustify(), batch.getJustify().getView());
+    return true;
+  }
 
-    QuorumCertificate certificate = tip.certificate();
-    if (certificate != null) {
-      topologies.removeBelow(new Rank(certificate.getView(), tip.batch().height()));
-      if (voter != null) {
-        voter.onOrdered(certificate);
+  /** A correct relay passes on proofs unchecked, so an invalid one is no misbehaviour. */
+  private void followProof(int sender, Certificate proof, View view) {
+    if (view.isAbove(lane.getView()) && !invalidProofSenders.get(sender)) {
+      if (committee.verifyCertificate(proof)) {
+        lane.followView(view);
+      } else {
+        invalidProofSenders.set(sender);
       }
+    }
+  }
+
+  /** Returns null if the chunks of the batch's first bundle are missing or wrong. */
+  private @Nullable Arrival assembleBatch(
+      int sender, BatchDelivery delivery, List<VerifiedBundle> bundles) {
+    Proposal batch = delivery.proposal();
+    BatchBody joined =
+        delivery.chunkedBytes() == 0 ? null : assembler.assembleBody(sender, delivery, bundles);
+    if (joined == null && delivery.chunkedBytes() > 0) {
+      return null;
+    }
+    Bytes body = joined == null ? delivery.body() : joined.getEncoding();
+    BatchDelivery push;
+    if (!delivery.pulled()) {
+      push =
+          new BatchDelivery(
+              batch, null, delivery.signature(), delivery.chunkedBytes(), delivery.body());
+    } else if (incompletePush != null && incompletePush.proposal().equals(batch)) {
+      push = new BatchDelivery(batch, null, incompletePush.signature(), 0, body);
+      incompletePush = null;
+    } else {
+      push = new BatchDelivery(batch, null, false, body);
+    }
+    boolean isRelayed = !delivery.pulled() && sender != lane.getLeader();
+    return new Arrival(
+        sender, batch, body, joined == null ? bundles : joined.getBundles(), isRelayed, push);
+  }
+
+  private void onOrdered(LaneTip tip) {
+    relay.onOrdered(tip.batch().height());
+    if (voter != null && tip.certificate() != null) {
+      voter.onOrdered(tip.certificate());
     }
   }
 }

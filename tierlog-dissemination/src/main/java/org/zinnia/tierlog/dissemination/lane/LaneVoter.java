@@ -16,9 +16,6 @@ public interface LaneVoter {
   /** Returns the batch that the next vote needs, if it is not held. */
   @Nullable ProposalRef getMissingProposal();
 
-  /** Lists the peers that are known to be alive and to hold the missing proposal. */
-  List<Integer> listLiveHolders();
-
   /** Handles a message that only the lane's members receive. */
   void onMessage(int sender, PeerMessage.Scoped message, List<VerifiedBundle> bundles);
 

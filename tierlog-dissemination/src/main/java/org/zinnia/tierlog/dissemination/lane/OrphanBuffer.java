@@ -7,7 +7,6 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Chain;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
-import org.zinnia.tierlog.protocol.log.Proposal;
 
 /** Batches that arrived before their parent, kept so that only the gap has to be fetched. */
 final class OrphanBuffer {
@@ -71,21 +70,16 @@ final class OrphanBuffer {
     return orphans.isEmpty() ? null : orphans.lastEntry().getKey();
   }
 
-  /**
-   * Lists the senders of the orphans that begin a view on {@code base}. A replica relays only what
-   * it has stored, so they hold that batch.
-   */
-  List<Integer> listViewBaseHolders(ProposalRef base) {
-    return orphans.values().stream()
-        .filter(orphan -> orphan.proposal().getParent().equals(base))
-        .filter(orphan -> isFirstOfView(orphan.proposal()))
-        .map(Arrival::sender)
-        .toList();
+  boolean contains(ProposalRef ref) {
+    return orphans.containsKey(ref);
   }
 
-  private static boolean isFirstOfView(Proposal batch) {
-    return batch.getParent().equals(batch.getJustify().getProposal())
-        && batch.getView().isAbove(batch.getJustify().getView());
+  /** Lists the senders of the children of {@code gap}. A replica relays only what it has stored. */
+  List<Integer> listHolders(ProposalRef gap) {
+    return orphans.values().stream()
+        .filter(orphan -> orphan.proposal().getParent().equals(gap))
+        .map(Arrival::sender)
+        .toList();
   }
 
   /** Returns the highest batch at or below {@code ref} that is not in this buffer. */

@@ -1,198 +1,170 @@
 package org.zinnia.tierlog.dissemination.relay;
 
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
-import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.PushedChunk;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayHubs;
+import org.zinnia.tierlog.core.message.DisseminationMessage.ViewNotice;
 import org.zinnia.tierlog.core.message.PeerMessage;
-import org.zinnia.tierlog.core.message.RelayRoles;
-import org.zinnia.tierlog.core.port.Keyring;
 import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * The root of a lane's relay tree. The leader publishes the relay topology, and sends a large batch
- * only to its hubs and the header to the rest of the committee.
+ * The root of a lane's relay tree, in one view. The leader signs a batch, and sends a large one
+ * only to its hubs, which it selects among the members that vote. The others get the header.
  */
 public final class ProposalSender {
+  private static final long NO_VOTE = -1;
 
   private final StepClock clock;
   private final Outbox outbox;
-  private final Keyring keys;
+  private final Signer signer;
   private final Epoch epoch;
   private final ValidatorSet committee;
-  private final List<RelayTopologyHistory> allTopologies;
-  private final IntPredicate isLaneSuspended;
-  private final RelayTopologyHistory topologies;
-  private final Relay relay;
 
-  /** Of the last view that this replica has led. */
-  private @Nullable RelayTopologySelector selector;
+  private final IntSupplier topLayerLeader;
+  private final View view;
 
-  private @Nullable RelayRoles publishedRoles;
-  private boolean hasLargeBatches;
+  /** By slot. */
+  private final long[] votedHeights;
+
+  /** The certified height at the times of the recent proposals. */
+  private final NavigableMap<Long, Long> certifiedHeights = new TreeMap<>();
+
+  /** Its link may be what has failed. */
+  private int previousLeader = RelayPlan.NONE;
+
+  private List<Integer> hubs = List.of();
+  private long nextHubNoticeMs;
   private @Nullable ProposalRef lastSent;
 
   public ProposalSender(
       StepClock clock,
       Outbox outbox,
-      Keyring keys,
+      Signer signer,
       Epoch epoch,
       ValidatorSet committee,
-      Relay relay,
-      List<RelayTopologyHistory> allTopologies,
-      IntPredicate isLaneSuspended) {
+      IntSupplier topLayerLeader,
+      View view) {
     this.clock = clock;
     this.outbox = outbox;
-    this.keys = keys;
+    this.signer = signer;
     this.epoch = epoch;
     this.committee = committee;
-    this.allTopologies = allTopologies;
-    this.isLaneSuspended = isLaneSuspended;
-    this.topologies = allTopologies.get(committee.getEngine().lane());
-    this.relay = relay;
+
+    this.topLayerLeader = topLayerLeader;
+    this.view = view;
+    this.votedHeights = new long[committee.getSize()];
+  }
+
+  public View getView() {
+    return view;
+  }
+
+  public BatchDelivery signBatch(BatchDelivery batch) {
+    return batch.withSignature(epoch, signer);
   }
 
   /**
    * Sends this leader's proposal. A retransmitted large one is only a header: the rest is pulled.
    */
   public void sendProposal(
-      Collection<Integer> members,
-      EngineMessage.Propose message,
-      DisseminationMessage.BatchDelivery delivery) {
+      Collection<Integer> members, EngineMessage.Propose message, BatchDelivery delivery) {
     Proposal proposal = message.proposal();
     boolean isFirstCopy = !proposal.getRef().equals(lastSent);
+    if (lastSent == null && message.viewCertificate() != null) {
+      startView(proposal, message.viewCertificate());
+    }
     lastSent = proposal.getRef();
     if (isFirstCopy) {
-      updateTopology(message);
+      updateHubs(proposal);
     }
-    RelayTopologyHistory.Route route = topologies.getRoute(proposal);
-    relay.announceTopology(route, members);
+
     List<Integer> bodyReceivers = new ArrayList<>();
     List<Integer> headerReceivers = new ArrayList<>();
     for (int member : members) {
-      boolean isSupplied = route.receivers().contains(member) || relay.isSubscribed(member);
-      boolean getsBody = !relay.isLarge(proposal) || (isFirstCopy && isSupplied);
+
+      boolean getsBody =
+          !RelayPlan.isLarge(committee, proposal) || (isFirstCopy && hubs.contains(member));
       (getsBody ? bodyReceivers : headerReceivers).add(member);
     }
     outbox.multicast(bodyReceivers, delivery);
     outbox.multicast(headerReceivers, new PeerMessage.Agreement(message));
-  }
-
-  /** Signs a chunk of this leader's, and sends it to the hubs. */
-  public void sendChunk(View view, long height, int offset, Bytes bytes) {
-    DisseminationMessage.PushedChunk chunk =
-        new DisseminationMessage.PushedChunk(
-            committee.getEngine(), view, height, offset, bytes, Bytes.EMPTY);
-    relay.pushChunk(chunk.withSignature(signMessage(chunk.createMessage(epoch))));
-  }
-
-  public void onEngineMessage(int sender, EngineMessage message) {
-    if (selector != null
-        && committee.contains(sender)
-        && message instanceof EngineMessage.Vote vote) {
-      selector.onVote(sender, vote.statement());
+    // It follows the proposal, which proves the view. A repeat serves those that have lost it.
+    if (!RelayPlan.isFlat(committee) && clock.getNowMs() >= nextHubNoticeMs) {
+      nextHubNoticeMs = clock.getNowMs() + 2L * epoch.getTiming().laneTimeoutMs();
+      outbox.multicast(
+          committee.getMembers().stream().filter(member -> member != outbox.getSelf()).toList(),
+          new RelayHubs(committee.getEngine(), hubs));
     }
   }
 
-  public void onReport(int sender, DisseminationMessage.RelayReport report) {
-    if (selector != null && committee.contains(sender)) {
-      selector.onReport(sender, report);
+  /** Signs a chunk of this leader's, and sends it to the hubs. */
+  public void sendChunk(long height, int offset, Bytes bytes) {
+    PushedChunk chunk =
+        new PushedChunk(committee.getEngine(), view, height, offset, bytes, Bytes.EMPTY);
+    outbox.multicast(hubs, chunk.withSignature(signer.sign(chunk.createMessage(epoch))));
+  }
+
+  /** Takes a vote without verifying it: a member can only make itself a hub. */
+  public void onVote(int member, VoteStatement statement) {
+    if (committee.contains(member) && statement.view().equals(view)) {
+      int slot = committee.getIndex(member);
+      votedHeights[slot] = Math.max(votedHeights[slot], statement.proposal().height());
     }
   }
 
   public void onConnectionLost(int member) {
-    if (selector != null && committee.contains(member)) {
-      selector.onConnectionLost(member);
+    if (committee.contains(member)) {
+      votedHeights[committee.getIndex(member)] = NO_VOTE;
     }
   }
 
-  private Bytes signMessage(Bytes message) {
-    return keys.selectKeys(epoch.getConfiguration()).replySigner().sign(message);
+  private void startView(Proposal first, ViewCertificate certificate) {
+    Arrays.setAll(votedHeights, slot -> certificate.signature().signers().get(slot) ? 0 : NO_VOTE);
+    previousLeader = committee.getLeader(first.getJustify().getView());
+    outbox.multicast(epoch.getValidators().getMembers(), new ViewNotice(certificate));
   }
 
-  private void updateTopology(EngineMessage.Propose message) {
-    Proposal proposal = message.proposal();
-    if (selector == null || !selector.getView().equals(proposal.getView())) {
-      selector =
-          new RelayTopologySelector(
-              outbox.getSelf(),
-              clock,
-              epoch,
-              committee,
-              message.viewCertificate(),
-              topologies.getLatest().plan().getWeights());
-      publishedRoles = null;
-      if (message.viewCertificate() != null) {
-        // The previous leader's link may be what has failed, and would delay its own request.
-        selector.exemptMember(committee.getLeader(proposal.getJustify().getView()));
-      }
+  /** A member is absent if it has not voted for what was certified half a timeout ago. */
+  private void updateHubs(Proposal proposal) {
+    if (proposal.getJustify().getView().equals(view)) {
+      certifiedHeights.put(clock.getNowMs(), proposal.getJustify().getProposal().height());
     }
-    hasLargeBatches |= relay.isLarge(proposal);
-    selector.onProposal(proposal);
-    RelayRoles roles = collectRoles(selector);
-    if (isWorthPublishing(roles)) {
-      boolean isFirstOfView = publishedRoles == null;
-      publishedRoles = roles;
-      RelayTopology unsigned =
-          new RelayTopology(
-              committee.getEngine(),
-              selector.getViewCertificate(),
-              proposal.getHeight(),
-              roles,
-              Bytes.EMPTY);
-      RelayTopology topology = unsigned.withSignature(signMessage(unsigned.createMessage(epoch)));
-      topologies.addTopology(outbox.getSelf(), topology);
-      if (isFirstOfView && topology.viewCertificate() != null) {
-        // It tells the entry replicas who leads now, whatever their relay parents do.
-        outbox.multicast(epoch.getValidators().getMembers(), topology);
-      }
+    int timeoutMs = clock.applyPace(epoch.getTiming()).laneTimeoutMs();
+    Map.Entry<Long, Long> required = certifiedHeights.floorEntry(clock.getNowMs() - timeoutMs / 2);
+    if (required != null) {
+      certifiedHeights.headMap(required.getKey()).clear();
     }
-  }
-
-  /**
-   * Every replica verifies each relay topology, so a few changes among the absent wait for the
-   * next.
-   */
-  private boolean isWorthPublishing(RelayRoles roles) {
-    if (publishedRoles == null) {
-      return true;
+    long requiredHeight = required == null ? 0 : required.getValue();
+    List<Integer> selected =
+        RelayPlan.selectHubs(
+            epoch,
+            committee,
+            view,
+            member -> votedHeights[committee.getIndex(member)] >= requiredHeight,
+            member -> member == previousLeader || member == topLayerLeader.getAsInt());
+    if (!selected.equals(hubs)) {
+      hubs = selected;
+      nextHubNoticeMs = 0;
     }
-    BitSet changes = (BitSet) roles.absentMembers().clone();
-    changes.xor(publishedRoles.absentMembers());
-    return changes.cardinality() > committee.getSize() / 2
-        || !roles.relaySlots().equals(publishedRoles.relaySlots())
-        || !roles.weights().equals(publishedRoles.weights())
-        || !roles.idleLanes().equals(publishedRoles.idleLanes());
-  }
-
-  /**
-   * Who is absent in another committee is in that lane's relay topology. A suspended committee has
-   * many liars, so it supplies itself only where that saves much.
-   */
-  private RelayRoles collectRoles(RelayTopologySelector ownMembers) {
-    BitSet absentMembers = new BitSet();
-    BitSet idleLanes = new BitSet();
-    ownMembers.streamAbsentMembers().forEach(absentMembers::set);
-    for (int lane = 0; lane < allTopologies.size(); lane++) {
-      if (isLaneSuspended.test(lane)) {
-        idleLanes.set(lane, hasLargeBatches);
-      } else if (lane != committee.getEngine().lane()) {
-        allTopologies.get(lane).streamAbsentMembers().forEach(absentMembers::set);
-      }
-    }
-    return new RelayRoles(
-        ownMembers.selectRelays(), ownMembers.listWeights(), absentMembers, idleLanes);
   }
 }

@@ -1,205 +1,202 @@
 package org.zinnia.tierlog.dissemination.relay;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.DisseminationMessage;
-import org.zinnia.tierlog.core.message.DisseminationMessage.RelayTopology;
-import org.zinnia.tierlog.core.message.PeerMessage;
+import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
+import org.zinnia.tierlog.core.message.DisseminationMessage.LaneCommit;
+import org.zinnia.tierlog.core.message.DisseminationMessage.PushedChunk;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelayRefusal;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
-/** Pushes one lane's batches to this replica's receivers in each batch's {@link RelayPlan}. */
+/**
+ * Pushes one lane's batches to this replica's subscribers. It keeps the latest ones in memory, so a
+ * new subscriber's gap is filled at once, in order, and with no batch twice.
+ */
 public final class Relay {
-  /**
-   * A batch whose copies for the whole committee are smaller than this is not worth a hub. The
-   * leader uploads up to this much in each interval, so it must fit a slow link.
-   */
-  private static final int MAX_DIRECT_BYTES = 256 << 10;
-
-  /**
-   * A replica receives at most this many repeated relay topologies in a timeout, from all lanes.
-   */
-  private static final int ANNOUNCEMENTS_PER_TIMEOUT = 12;
+  public static final int MAX_RECENT_COUNT = 64;
+  public static final long MAX_RECENT_BYTES = 2L * Limits.MAX_BATCH_BYTES;
 
   private final StepClock clock;
   private final Outbox outbox;
-  private final Parameters parameters;
+  private final Epoch epoch;
   private final ValidatorSet committee;
-  private final RelayTopologyHistory topologies;
-  private final UploadMonitor upload;
+  private final BooleanSupplier isBusy;
+  private final Set<Integer> plannedReceivers;
 
-  /** When each pause expires, by member. */
-  private final Map<Integer, Long> pauseEndsMs = new HashMap<>();
+  /** For each subscriber, whether it has asked for small batches too. */
+  private final Map<Integer, Boolean> subscribers = new LinkedHashMap<>();
 
-  /** When each subscription expires, by member. */
-  private final Map<Integer, Long> subscriptionEndsMs = new LinkedHashMap<>();
+  private final Deque<Push> recentPushes = new ArrayDeque<>();
+  private long recentBytes;
+  private long lastPushMs = Long.MIN_VALUE / 2;
 
-  private final List<Push> deferred = new ArrayList<>();
-  private final Deadline deferralEnd;
-  private final Deadline nextAnnouncement;
-  private final long announcementIntervalMs;
-  private @Nullable RelayTopology announced;
+  /** A commit that no pushed header carries. */
+  private @Nullable LaneCommit commit;
 
-  private record Push(Collection<Integer> receivers, PeerMessage message) {}
+  private long commitDueMs = Long.MAX_VALUE;
 
+  private record Push(BatchDelivery delivery, Set<Integer> receivers, long timeMs) {}
+
+  /**
+   * Starts with the subscribers of {@code plan}.
+   *
+   * @param isBusy whether this replica's upload is needed for other work. It then pushes only to
+   *     its own committee, and refuses the others
+   */
   public Relay(
       StepClock clock,
       Outbox outbox,
       Epoch epoch,
       ValidatorSet committee,
-      RelayTopologyHistory topologies) {
+      RelayPlan plan,
+      BooleanSupplier isBusy) {
     this.clock = clock;
     this.outbox = outbox;
-    this.parameters = epoch.getParameters();
+    this.epoch = epoch;
     this.committee = committee;
-    this.topologies = topologies;
-    this.upload = new UploadMonitor(clock, outbox, epoch.getTiming(), committee.getEngine());
-
-    this.deferralEnd = new Deadline(clock);
-    this.announcementIntervalMs =
-        (long) parameters.laneTimeoutMs()
-            * Math.ceilDiv(epoch.getLaneCount(), ANNOUNCEMENTS_PER_TIMEOUT);
-    this.nextAnnouncement = new Deadline(clock);
+    this.isBusy = isBusy;
+    boolean isLeader = committee.getLeader(committee.getFirstView()) == outbox.getSelf();
+    this.plannedReceivers =
+        new LinkedHashSet<>(isLeader ? List.of() : plan.listReceivers(outbox.getSelf()));
+    plannedReceivers.forEach(member -> subscribers.put(member, !committee.contains(member)));
   }
 
-  /** Returns how long a pause or an exemption lasts unless it is renewed. */
-  static long getLeaseMs(Parameters parameters) {
-    return 2L * parameters.laneTimeoutMs();
+  /** Returns whether {@code member} may subscribe without being a neighbour. */
+  public boolean isPlannedReceiver(int member) {
+    return plannedReceivers.contains(member) || isFellowValidator(member);
   }
 
-  /** Returns whether the batch goes through hubs. The leader sends a smaller one to all members. */
-  boolean isLarge(Proposal batch) {
-    return (long) batch.getBatch().byteCount() * (committee.getSize() - 1) > MAX_DIRECT_BYTES;
+  public boolean isSubscribed(int member) {
+    return subscribers.containsKey(member);
   }
 
-  /** Passes on a batch that has just been stored. */
-  public void pushBatch(DisseminationMessage.BatchDelivery delivery) {
+  /** Returns the number of subscribers, or 0 if the lane is idle. */
+  public int countBusySubscribers() {
+    return clock.getNowMs() - lastPushMs < epoch.getTiming().laneTimeoutMs()
+        ? subscribers.size()
+        : 0;
+  }
+
+  public void addSubscriber(int member, RelaySubscription subscription) {
+    if (!isServed(member)) {
+      refuseSubscriber(member);
+      return;
+    }
+    subscribers.put(member, subscription.includesSmall());
+    for (Push push : recentPushes) {
+      if (push.delivery().createOffer().getRank().isAbove(subscription.received())
+          && isRequested(member, push.delivery())
+          && push.receivers().add(member)) {
+        outbox.send(member, push.delivery());
+      }
+    }
+    if (commit != null && !isFellowValidator(member)) {
+      outbox.send(member, commit);
+    }
+  }
+
+  public void refuseSubscriber(int member) {
+    removeSubscriber(member);
+    outbox.send(member, new RelayRefusal(committee.getEngine()));
+  }
+
+  public void removeSubscriber(int member) {
+    subscribers.remove(member);
+  }
+
+  /** Passes on a batch that has been stored, and that the leader's signature covers. */
+  public void pushBatch(BatchDelivery delivery) {
     Proposal batch = delivery.proposal();
-    RelayTopologyHistory.Route route = topologies.getRoute(batch);
+    if (commit != null
+        && batch.getJustify().isCommit()
+        && !isAbove(commit.certificate(), batch.getJustify())) {
+      commit = null;
+    }
     int proposer = committee.getLeader(batch.getView());
-    Set<Integer> receivers = listReceivers(route);
-    receivers.remove(proposer);
-    if (proposer == outbox.getSelf() || !isLarge(batch)) {
-      receivers.removeIf(committee::contains);
-    }
-    if (proposer != outbox.getSelf()) {
-      announceTopology(route, route.receivers());
-    }
+    List.copyOf(subscribers.keySet()).stream()
+        .filter(member -> !isServed(member))
+        .forEach(this::refuseSubscriber);
+    Set<Integer> receivers = new LinkedHashSet<>(subscribers.keySet());
+    receivers.removeIf(member -> member == proposer || !isRequested(member, delivery));
+    outbox.multicast(receivers, delivery);
 
-    upload.beforePush(receivers, batch.getBatch().byteCount());
-    deferred.removeIf(push -> isCoveredBy(push, batch));
-    defer(receivers, delivery);
-    if (batch.getBatch().hasContent()) {
-      flush();
+    lastPushMs = clock.getNowMs();
+    recentPushes.add(new Push(delivery, receivers, lastPushMs));
+    recentBytes += delivery.body().getLength();
+    while (recentPushes.size() > MAX_RECENT_COUNT || recentBytes > MAX_RECENT_BYTES) {
+      removeOldestPush();
     }
   }
 
   /** Passes on a chunk that the leader has signed, without waiting for the rest of its bundle. */
-  public void pushChunk(DisseminationMessage.PushedChunk chunk) {
-    defer(listReceivers(topologies.getLatest()), chunk);
-    flush();
+  public void pushChunk(PushedChunk chunk) {
+    outbox.multicast(subscribers.keySet(), chunk);
   }
 
-  /** Passes on a commit that no later batch will carry. */
-  public void pushCommit(DisseminationMessage.LaneCommit commit) {
-    Set<Integer> receivers = listReceivers(topologies.getLatest());
-    receivers.removeIf(committee::contains);
-    defer(receivers, commit);
-  }
-
-  /**
-   * Sends the route's relay topology ahead of its first batch, and repeatedly for receivers that
-   * have lost it.
-   */
-  void announceTopology(RelayTopologyHistory.Route route, Collection<Integer> receivers) {
-    RelayTopology topology = route.topology();
-    if (topology != null && (!topology.equals(announced) || nextAnnouncement.hasExpired())) {
-      announced = topology;
-      nextAnnouncement.restart(announcementIntervalMs);
-      outbox.multicast(receivers, topology);
+  /** Passes on a commit after a lane interval, unless a batch has carried it by then. */
+  public void pushCommit(LaneCommit newCommit) {
+    int delayMs = clock.applyPace(epoch.getTiming()).laneIntervalMs();
+    if (commit == null || isAbove(newCommit.certificate(), commit.certificate())) {
+      commitDueMs =
+          Math.min(commit == null ? Long.MAX_VALUE : commitDueMs, clock.getNowMs() + delayMs);
+      commit = newCommit;
     }
   }
 
-  public void onProbe(int sender, DisseminationMessage.RelayProbe probe) {
-    if (topologies.isRelayParent(sender)) {
-      outbox.send(sender, new DisseminationMessage.RelayEcho(probe.engine(), probe.sentMs()));
+  /** Forgets what is ordered and a timeout old. A subscriber that is further behind fetches it. */
+  public void onOrdered(long height) {
+    while (!recentPushes.isEmpty()
+        && recentPushes.getFirst().delivery().proposal().getHeight() <= height
+        && clock.getNowMs() - recentPushes.getFirst().timeMs()
+            > epoch.getTiming().laneTimeoutMs()) {
+      removeOldestPush();
     }
-  }
-
-  public void onEcho(int sender, DisseminationMessage.RelayEcho echo) {
-    upload.onEcho(sender, echo);
-  }
-
-  public int computeQueueDelayMs() {
-    return upload.computeQueueDelayMs();
-  }
-
-  public void setPaused(int member, boolean isPaused) {
-    pauseEndsMs.put(member, isPaused ? clock.getNowMs() + getLeaseMs(parameters) : 0);
-  }
-
-  public void setSubscribed(int member, boolean isActive) {
-    subscriptionEndsMs.put(member, isActive ? clock.getNowMs() + getLeaseMs(parameters) : 0);
-  }
-
-  public boolean isSubscribed(int member) {
-    return subscriptionEndsMs.getOrDefault(member, 0L) > clock.getNowMs();
-  }
-
-  public long countSubscribers() {
-    return subscriptionEndsMs.keySet().stream().filter(this::isSubscribed).count();
+    if (commit != null && commit.certificate().getCommitted().height() <= height) {
+      commit = null;
+    }
   }
 
   public void poll() {
-    if (!deferred.isEmpty() && deferralEnd.hasExpired()) {
-      flush();
+    if (commit != null && commitDueMs != Long.MAX_VALUE && clock.isDue(commitDueMs)) {
+      commitDueMs = Long.MAX_VALUE;
+      outbox.multicast(
+          subscribers.keySet().stream().filter(member -> !committee.contains(member)).toList(),
+          commit);
     }
   }
 
-  private Set<Integer> listReceivers(RelayTopologyHistory.Route route) {
-    Set<Integer> receivers = new LinkedHashSet<>(route.receivers());
-    receivers.removeIf(member -> pauseEndsMs.getOrDefault(member, 0L) > clock.getNowMs());
-    subscriptionEndsMs.keySet().stream().filter(this::isSubscribed).forEach(receivers::add);
-
-    return receivers;
+  private boolean isServed(int member) {
+    return isFellowValidator(member) || !isBusy.getAsBoolean();
   }
 
-  /** A deferred commit is redundant once a batch carries it, or a later one, in its header. */
-  private static boolean isCoveredBy(Push push, Proposal batch) {
-    return push.message() instanceof DisseminationMessage.LaneCommit(QuorumCertificate commit)
-        && batch.getJustify().isCommit()
-        && batch.getJustify().getCommitted().height() >= commit.getCommitted().height();
+  private boolean isFellowValidator(int member) {
+    return committee.contains(member) && committee.contains(outbox.getSelf());
   }
 
-  /**
-   * Keeps a message that nobody waits for until the next push, so that it costs no packet or
-   * wake-up of its own.
-   */
-  private void defer(Collection<Integer> receivers, PeerMessage message) {
-    if (receivers.isEmpty()) {
-      return;
-    }
-    if (deferred.isEmpty()) {
-      deferralEnd.restart(parameters.laneIntervalMs());
-    }
-    deferred.add(new Push(receivers, message));
+  private boolean isRequested(int member, BatchDelivery delivery) {
+    return subscribers.getOrDefault(member, false)
+        || RelayPlan.isLarge(committee, delivery.proposal());
   }
 
-  private void flush() {
-    deferred.forEach(push -> outbox.multicast(push.receivers(), push.message()));
-    deferred.clear();
+  private void removeOldestPush() {
+    recentBytes -= recentPushes.removeFirst().delivery().body().getLength();
+  }
+
+  private static boolean isAbove(QuorumCertificate commit, QuorumCertificate other) {
+    return commit.getCommitted().height() > other.getCommitted().height();
   }
 }

@@ -1,245 +1,196 @@
 package org.zinnia.tierlog.dissemination.relay;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.zinnia.tierlog.core.message.RelayRoles;
-import org.zinnia.tierlog.core.service.RegionGroups;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.log.Proposal;
 
 /**
- * Who sends a lane's batch to whom: a tree over all replicas, which each computes alone from the
- * leader's relay topology. The leader supplies a few relays of each region, its hubs. They supply
- * the rest of the committee, and all relays share the other replicas in proportion to their
- * weights.
+ * The shallow, balanced tree in which a lane's batches travel while nothing fails. The leader
+ * supplies a few validators of each region, its <em>hubs</em>. They supply the region's other
+ * validators, and all of those supply its other replicas. A replica's parent in this tree is its
+ * <em>planned parent</em>.
  */
 public final class RelayPlan {
+  /** The relay parent of a replica that has none. */
+  public static final int NONE = -1;
+
   /** Up to this size, the leader supplies its whole committee. */
   private static final int MAX_FLAT_SIZE = 8;
 
-  /** A relay exceeds its share by this fraction of it, before a copy leaves the region. */
-  private static final int REGIONAL_SLACK_DIVISOR = 10;
+  /**
+   * A batch whose copies for the whole committee are smaller than this is not worth a hub. The
+   * leader uploads up to this much in each interval, so it must fit a slow link.
+   */
+  private static final int MAX_DIRECT_BYTES = 256 << 10;
 
-  /** In an idle committee, one member of this many takes a lane's batches for all of them. */
-  private static final int IDLE_GROUP_SIZE = 4;
+  /** Replicas outside the committee relay too, where validators would have more receivers. */
+  private static final int MAX_RECEIVER_COUNT = 14;
 
-  private static final int HASH_MULTIPLIER = 0x9e37_79b9;
-  private static final int NONE = -1;
+  /** How many receivers such a replica takes, beside those of its own lane. */
+  private static final int OUTSIDE_RECEIVER_COUNT = 3;
 
-  private final Epoch epoch;
-  private final ValidatorSet committee;
-  private final int leader;
-  private final List<Integer> relays;
-  private final List<Integer> weights;
-  private final Map<String, List<Integer>> relaysByRegion;
+  /** The target load fills this many lanes, and the others are spare. */
+  static final int MAX_BUSY_LANES = 12;
 
-  // Indexed by member id.
-  private final int[] relayParents;
-  private final int[] copyCounts;
-  private final int[] shares;
+  private final Map<Integer, Integer> parents = new LinkedHashMap<>();
+  private final Map<Integer, Integer> receiverCounts = new HashMap<>();
 
-  /** Computes the plan of a relay topology that has at least one relay, and not the leader. */
-  RelayPlan(Epoch epoch, ValidatorSet committee, int leader, RelayRoles roles) {
-    this.epoch = epoch;
-    this.committee = committee;
-    this.leader = leader;
-    this.relays = roles.relaySlots().stream().mapToObj(committee.getMembers()::get).toList();
-    this.weights = roles.weights();
-    this.relaysByRegion = groupByRegion(relays);
-    this.relayParents = new int[epoch.getConfiguration().memberships().size()];
-    this.copyCounts = new int[relayParents.length];
-    this.shares = new int[relayParents.length];
-    Arrays.fill(relayParents, NONE);
-    List<Integer> outsiders = new ArrayList<>();
-    for (ValidatorSet other : epoch.getCommitteesFrom(leader).subList(1, epoch.getLaneCount())) {
-      boolean isIdle = roles.idleLanes().get(other.getEngine().lane());
-      outsiders.addAll(isIdle ? assignIdleGroups(other) : other.getMembers());
-    }
-    // Both kinds are spread evenly, so the tree is balanced whether or not the absent are down.
-    for (boolean isAbsent : List.of(false, true)) {
-      Predicate<Integer> isOfKind = member -> roles.absentMembers().get(member) == isAbsent;
-      Arrays.fill(copyCounts, 0);
-      Arrays.fill(shares, 0);
-      groupByRegion(committee.getMembers())
-          .forEach(
-              (region, members) -> assignHubs(region, members, roles.absentMembers(), isOfKind));
-      assignOutsiders(outsiders.stream().filter(isOfKind).toList());
-    }
-  }
+  private RelayPlan() {}
 
-  /** Returns the plan that holds in an epoch until its first relay topology. */
+  /** Returns the plan for an epoch's first leaders, which every replica computes alone. */
   public static RelayPlan createFirst(Epoch epoch, ValidatorSet committee) {
-    int leader = committee.getLeader(View.FIRST);
-    BitSet relaySlots = new BitSet();
-    relaySlots.set(0, committee.getSize());
-    relaySlots.clear(committee.getIndex(leader));
-    List<Integer> weights = Collections.nCopies(committee.getSize(), RelayRoles.MAX_WEIGHT);
-    return new RelayPlan(
-        epoch, committee, leader, new RelayRoles(relaySlots, weights, new BitSet(), new BitSet()));
+    int leader = committee.getLeader(committee.getFirstView());
+    int topLayerLeader = epoch.getValidators().getLeader(epoch.getValidators().getFirstView());
+    List<Integer> hubs =
+        selectHubs(
+            epoch, committee, committee.getFirstView(), _ -> true, hub -> hub == topLayerLeader);
+    List<Integer> validators =
+        committee.getMembers().stream().filter(member -> member != leader).toList();
+    RelayPlan plan = new RelayPlan();
+    validators.forEach(
+        member -> plan.assignParent(member, findHub(epoch, committee, leader, hubs, member)));
+
+    List<Integer> relays = validators.stream().filter(member -> member != topLayerLeader).toList();
+    List<Integer> outsiders = listOutsiders(epoch, committee);
+    Map<String, List<Integer>> relaysByRegion = groupByRegion(epoch, relays);
+    int meanCount =
+        Math.ceilDiv(
+            outsiders.size() + validators.size() - hubs.size(), Math.max(1, relays.size()));
+    groupByRegion(epoch, outsiders)
+        .forEach(
+            (region, members) ->
+                plan.assignOutsiders(
+                    members,
+                    relaysByRegion.getOrDefault(region, List.of()),
+                    relays.isEmpty() ? validators : relays,
+                    Math.min(meanCount + 2, MAX_RECEIVER_COUNT)));
+    return plan;
+  }
+
+  /** Returns whether the leader supplies all validators itself. */
+  static boolean isFlat(ValidatorSet committee) {
+    return committee.getSize() <= MAX_FLAT_SIZE;
+  }
+
+  /** Returns whether the batch goes through hubs. The leader sends a smaller one to all members. */
+  public static boolean isLarge(ValidatorSet committee, Proposal batch) {
+    return (long) batch.getBatch().byteCount() * (committee.getSize() - 1) > MAX_DIRECT_BYTES;
   }
 
   /**
-   * Returns how many relays a relay topology needs. A quorum always has that many besides the
-   * leader.
+   * Returns one hub for each group of up to the square root of the committee, among a region's
+   * members that are present. A new leader keeps most hubs. Every second one shifts them, in case
+   * all of them withhold.
+   *
+   * @param isBusy whether a member should be a hub only for lack of others
    */
-  static int getMinRelayCount(ValidatorSet committee) {
-    return committee.getSize() / 2;
+  static List<Integer> selectHubs(
+      Epoch epoch, ValidatorSet committee, View view, IntPredicate isPresent, IntPredicate isBusy) {
+    List<Integer> validators = new ArrayList<>(committee.getMembers());
+    validators.remove(Integer.valueOf(committee.getLeader(view)));
+    if (isFlat(committee)) {
+      return validators;
+    }
+    Collections.rotate(
+        validators,
+        (int) ((view.round() - committee.getFirstView().round()) / 2 % validators.size()));
+    int groupSize = (int) Math.ceil(Math.sqrt(committee.getSize()));
+    return groupByRegion(epoch, validators.stream().filter(isPresent::test).toList())
+        .values()
+        .stream()
+        .flatMap(
+            members ->
+                members.stream()
+                    .sorted(Comparator.comparing(isBusy::test))
+                    .limit(Math.ceilDiv(members.size(), groupSize)))
+        .toList();
   }
 
-  /**
-   * Returns who supplies {@code member}, or -1 for the leader and for a replica of other epochs.
-   */
+  /** Returns the planned parent of a validator other than the leader. */
+  static int findHub(
+      Epoch epoch, ValidatorSet committee, int leader, List<Integer> hubs, int validator) {
+    if (hubs.isEmpty() || hubs.contains(validator)) {
+      return leader;
+    }
+    String region = epoch.getMember(validator).region();
+    List<Integer> nearHubs = groupByRegion(epoch, hubs).getOrDefault(region, hubs);
+    long index =
+        committee.getMembers().stream()
+            .takeWhile(member -> member != validator)
+            .filter(member -> member != leader && !hubs.contains(member))
+            .filter(member -> epoch.getMember(member).region().equals(region))
+            .count();
+    return nearHubs.get((int) (index % nearHubs.size()));
+  }
+
+  /** Returns {@link #NONE} for the leader, and for a replica of other epochs. */
   public int getRelayParent(int member) {
-    return member < relayParents.length ? relayParents[member] : NONE;
+    return parents.getOrDefault(member, NONE);
   }
 
-  List<Integer> getRelays() {
-    return relays;
-  }
-
-  List<Integer> getWeights() {
-    return weights;
-  }
-
-  List<Integer> listReceivers(int relayParent) {
-    return IntStream.range(0, relayParents.length)
-        .filter(member -> relayParents[member] == relayParent)
-        .boxed()
+  public List<Integer> listReceivers(int relayParent) {
+    return parents.keySet().stream()
+        .filter(member -> getRelayParent(member) == relayParent)
         .toList();
   }
 
   /**
-   * Splits a region's members into even groups of at most the square root of the committee. The
-   * relays with the highest weights are the hubs.
+   * The first of each region may have to relay. They are members of spare lanes if there are any,
+   * and others for each lane.
    */
-  private void assignHubs(
-      String region, List<Integer> members, BitSet absentMembers, Predicate<Integer> isIncluded) {
-    int size = committee.getSize();
-    int maxGroupSize = size <= MAX_FLAT_SIZE ? 1 : (int) Math.ceil(Math.sqrt(size));
-    long presentCount =
-        members.stream().filter(member -> member != leader && !absentMembers.get(member)).count();
-    List<Integer> hubs =
-        relaysByRegion.getOrDefault(region, List.of()).stream()
-            .sorted(Comparator.comparingInt(relay -> -getWeight(relay)))
-            .limit(Math.ceilDiv(presentCount, maxGroupSize))
-            .toList();
-    for (int member : members) {
-      if (member != leader && isIncluded.test(member)) {
-        boolean isDirect = maxGroupSize == 1 || hubs.isEmpty() || hubs.contains(member);
-        assignRelayParent(member, isDirect ? leader : findLeastLoaded(hubs));
-      }
+  private static List<Integer> listOutsiders(Epoch epoch, ValidatorSet committee) {
+    List<Integer> outsiders = new ArrayList<>();
+    for (boolean isSpare : List.of(true, false)) {
+      List<Integer> members = new ArrayList<>(epoch.getValidators().getMembers());
+      members.removeIf(
+          member ->
+              committee.contains(member) || isSpare != (epoch.getLane(member) >= MAX_BUSY_LANES));
+      int laneCount = Math.min(epoch.getLaneCount(), MAX_BUSY_LANES);
+      Collections.rotate(members, members.size() * committee.getEngine().lane() / laneCount);
+      outsiders.addAll(members);
+    }
+    return outsiders;
+  }
+
+  private void assignOutsiders(
+      List<Integer> members, List<Integer> nearRelays, List<Integer> allRelays, int maxCount) {
+    int secondLevelCount = 0;
+    for (int index = 0; index < members.size(); index++) {
+      int relay = findLeastLoaded(nearRelays.isEmpty() ? allRelays : nearRelays);
+      boolean hasRoom = !nearRelays.isEmpty() && receiverCounts.getOrDefault(relay, 0) < maxCount;
+      assignParent(
+          members.get(index),
+          index == 0 || hasRoom ? relay : members.get(secondLevelCount++ / OUTSIDE_RECEIVER_COUNT));
     }
   }
 
-  /** Lets an idle committee supply itself, and returns the members that a relay must supply. */
-  private List<Integer> assignIdleGroups(ValidatorSet idle) {
-    List<Integer> heads = new ArrayList<>();
-    for (List<Integer> group :
-        RegionGroups.splitMembers(epoch, idle.getMembers(), IDLE_GROUP_SIZE)) {
-      int head = group.get(committee.getEngine().lane() % group.size());
-      heads.add(head);
-      group.stream()
-          .filter(member -> member != head)
-          .forEach(member -> relayParents[member] = head);
-    }
-    return heads;
+  private int findLeastLoaded(List<Integer> relays) {
+    return relays.stream()
+        .min(Comparator.comparingInt(relay -> receiverCounts.getOrDefault(relay, 0)))
+        .orElse(NONE);
   }
 
-  /**
-   * Slot j supplies slot j of each other committee while it has room, so that a new relay topology
-   * moves few receivers.
-   */
-  private void assignOutsiders(List<Integer> outsiders) {
-    int copyCount = outsiders.size() + relays.stream().mapToInt(relay -> copyCounts[relay]).sum();
-    divideCopies(copyCount);
-    List<Integer> unassigned = new ArrayList<>();
-    for (int member : outsiders) {
-      int slot = epoch.getCommittees().get(epoch.getLane(member)).getIndex(member);
-      int home = committee.getMembers().get(slot % committee.getSize());
-      if (getRoom(home) > 0 && listNearRelays(member).contains(home)) {
-        assignRelayParent(member, home);
-      } else {
-        unassigned.add(member);
-      }
-    }
-    List<Integer> remote = new ArrayList<>();
-    for (int member : unassigned) {
-      int near = findNearRelay(member);
-      if (near != NONE && getRoom(near) + shares[near] / REGIONAL_SLACK_DIVISOR > 0) {
-        assignRelayParent(member, near);
-      } else {
-        remote.add(member);
-      }
-    }
-    remote.forEach(member -> assignRelayParent(member, findLeastLoaded(relays)));
+  private void assignParent(int member, int parent) {
+    parents.put(member, parent);
+    receiverCounts.merge(parent, 1, Integer::sum);
   }
 
-  /** No weights give a relay more copies than the smallest relay topology would. */
-  private void divideCopies(int copyCount) {
-    int maxShare = Math.ceilDiv(copyCount, getMinRelayCount(committee));
-    for (int fullShare = 1, total = 0; total < copyCount; fullShare++) {
-      total = 0;
-      for (int relay : relays) {
-        shares[relay] = Math.min(maxShare, fullShare * getWeight(relay) / RelayRoles.MAX_WEIGHT);
-        total += shares[relay];
-      }
-    }
-  }
-
-  /**
-   * Each member ranks the relays by a fixed hash, so it keeps its relay parent while that has room.
-   */
-  private int findNearRelay(int member) {
-    List<Integer> near = listNearRelays(member);
-    return near.stream()
-        .filter(relay -> getRoom(relay) > 0)
-        .min(Comparator.comparingInt(relay -> (member + 1) * (relay + 1) * HASH_MULTIPLIER))
-        .orElseGet(() -> findLeastLoaded(near));
-  }
-
-  private int getWeight(int relay) {
-    return weights.get(committee.getIndex(relay));
-  }
-
-  private int getRoom(int relay) {
-    return shares[relay] - copyCounts[relay];
-  }
-
-  private List<Integer> listNearRelays(int member) {
-    return relaysByRegion.getOrDefault(getRegion(member), List.of());
-  }
-
-  private void assignRelayParent(int member, int relayParent) {
-    relayParents[member] = relayParent;
-    copyCounts[relayParent]++;
-  }
-
-  private int findLeastLoaded(List<Integer> candidates) {
-    int best = NONE;
-    for (int candidate : candidates) {
-      if (best == NONE || getRoom(candidate) > getRoom(best)) {
-        best = candidate;
-      }
-    }
-    return best;
-  }
-
-  private Map<String, List<Integer>> groupByRegion(List<Integer> members) {
+  private static Map<String, List<Integer>> groupByRegion(Epoch epoch, List<Integer> members) {
     return members.stream()
-        .collect(Collectors.groupingBy(this::getRegion, LinkedHashMap::new, Collectors.toList()));
-  }
-
-  private String getRegion(int member) {
-    return epoch.getMember(member).region();
+        .collect(
+            Collectors.groupingBy(
+                member -> epoch.getMember(member).region(),
+                LinkedHashMap::new,
+                Collectors.toList()));
   }
 }

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.zinnia.tierlog.core.message.DisseminationMessage;
-import org.zinnia.tierlog.core.port.RecoveryMarker;
+import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
 import org.zinnia.tierlog.dissemination.LaneFixture;
-import org.zinnia.tierlog.dissemination.relay.RelayExemption;
 import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -26,25 +26,11 @@ class SourceQuotasTest {
   private static final int JUNK_BYTES = 250_000;
   private static final int DURATION_MS = 60_000;
 
-  private final LaneFixture fixture =
-      new LaneFixture(new SigningCluster(8, 2), RecoveryMarker.NONE);
-  private final Epoch epoch = fixture.start.epoch();
-  private final Lane lane = fixture.lanes.get(1 - epoch.getLane(0));
-  private final Dissemination dissemination =
-      new Dissemination(
-          fixture.clock,
-          fixture.outbox,
-          fixture.random,
-          fixture.store,
-          fixture.misbehavior,
-          new LaneEnvironment(
-              epoch,
-              fixture.lanes,
-              new RelayExemption(1, () -> false),
-              _ -> {},
-              () -> false,
-              () -> false,
-              () -> false));
+  private final RelayFixture relay = new RelayFixture();
+  private final LaneFixture fixture = relay.shell;
+  private final Epoch epoch = relay.epoch;
+  private final Lane lane = relay.lane;
+  private final Dissemination dissemination = relay.dissemination;
 
   @Test
   void aQuotaThatOneLeaderHasFilledDoesNotStopTheNext() {
@@ -83,9 +69,7 @@ class SourceQuotasTest {
             fixture.cluster.createBatch(
                 lane.getIndex(), lane.getChain().getNewest(), junk.getBatch());
         dissemination.onMessage(
-            relayParent,
-            new DisseminationMessage.BatchDelivery(batch, null, false, junk.getEncoding()),
-            junk.getBundles());
+            relayParent, relay.signBatch(batch, junk.getEncoding()), junk.getBundles());
       }
       storedBytes += lane.getBacklogSize();
       lane.onCommitted(fixture.addBatch(lane.getIndex(), root));
@@ -120,14 +104,9 @@ class SourceQuotasTest {
   @Test
   void aRelayForwardsABoundedAmountOfChunksThatAreNeverOrdered() {
     long quotaCount = 3L * epoch.getParameters().laneWindowBytes() / Limits.CHUNK_BYTES;
-    int neighbor = 1;
-    TipGossip gossip = new TipGossip(fixture.clock, fixture.outbox, epoch, fixture.lanes);
-    while (!gossip.isNeighbor(neighbor)) {
-      neighbor++;
-    }
     dissemination.onMessage(
-        neighbor,
-        new DisseminationMessage.RelaySubscription(lane.getCommittee().getEngine(), true),
+        relay.neighbors.getFirst(),
+        new RelaySubscription(relay.engine, new Rank(View.FIRST, 0), true),
         List.of());
 
     LongStream.range(0, 2 * quotaCount).forEach(this::pushFirstChunk);
@@ -156,9 +135,6 @@ class SourceQuotasTest {
 
   /** Returns whether the lane then holds the batch. */
   private boolean pushBatch(int sender, ProposalRef parent, Batch payload) {
-    Proposal batch = fixture.cluster.createBatch(lane.getIndex(), parent, payload);
-    dissemination.onMessage(
-        sender, new DisseminationMessage.BatchDelivery(batch, null, false, Bytes.EMPTY), List.of());
-    return lane.getChain().holds(batch.getRef());
+    return relay.pushBatch(sender, fixture.cluster.createBatch(lane.getIndex(), parent, payload));
   }
 }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.lab.ingest;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -24,10 +25,14 @@ import org.zinnia.tierlog.ordering.block.Sequencer;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Nonce;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
+import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
+import org.zinnia.tierlog.protocol.crypto.KeyFile;
+import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.Block;
 import org.zinnia.tierlog.protocol.log.LaneTip;
@@ -47,7 +52,9 @@ final class ScriptedLog {
 
   private record ProposedBatch(Proposal proposal, BatchBody body) {}
 
+  private final Epoch epoch;
   private final ScriptedChain topLayer;
+  private final List<Signer> leaderSigners = new ArrayList<>();
   private final List<ScriptedChain> lanes = new ArrayList<>();
   private final List<Deque<ProposedBatch>> unorderedBatches = new ArrayList<>();
   private final StreamCounters counters = new StreamCounters(Map.of());
@@ -57,10 +64,15 @@ final class ScriptedLog {
   private long height;
 
   ScriptedLog(LabDirectory lab, Epoch epoch, int measuredMember) throws IOException {
+    this.epoch = epoch;
     topLayer = new ScriptedChain(lab, epoch.getValidators(), measuredMember);
     List<LaneTip> cut = new ArrayList<>();
     for (ValidatorSet committee : epoch.getCommittees()) {
       lanes.add(new ScriptedChain(lab, committee, measuredMember));
+      Path keyDirectory = lab.getReplica(committee.getLeader(View.FIRST)).getKeyDirectory();
+      Bytes replyKey =
+          KeyFile.read(KeyFile.Kind.REPLY.resolveFile(keyDirectory), KeyFile.Kind.REPLY);
+      leaderSigners.add(epoch.getCrypto().ed25519().createSigner(replyKey));
       unorderedBatches.add(new ArrayDeque<>());
       cut.add(new LaneTip(committee.getGenesisCertificate().getProposal(), null));
     }
@@ -81,7 +93,8 @@ final class ScriptedLog {
         Proposal proposal = lanes.get(lane).appendProposal(body.getBatch());
         unorderedBatches.get(lane).add(new ProposedBatch(proposal, body));
         deliveries.add(
-            new DisseminationMessage.BatchDelivery(proposal, null, false, body.getEncoding()));
+            new DisseminationMessage.BatchDelivery(proposal, null, false, body.getEncoding())
+                .withSignature(epoch, leaderSigners.get(lane)));
       }
     }
     return new Round(deliveries, block);

@@ -89,9 +89,8 @@ final class ScriptedPeers implements MessageReceiver, AutoCloseable {
   }
 
   private static List<Integer> listReceivers(Epoch epoch, int relay) {
-    RelayPlan plan = RelayPlan.createFirst(epoch, epoch.getCommittees().get(epoch.getLane(relay)));
-    return epoch.getValidators().getMembers().stream()
-        .filter(member -> plan.getRelayParent(member) == relay)
+    return epoch.getCommittees().stream()
+        .flatMap(committee -> RelayPlan.createFirst(epoch, committee).listReceivers(relay).stream())
         .toList();
   }
 

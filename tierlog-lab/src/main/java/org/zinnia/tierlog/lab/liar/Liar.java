@@ -161,7 +161,7 @@ public class Liar implements ServerHooks {
     Network next =
         (members, message) -> {
           if (!members.isEmpty()) {
-            realNetwork.multicast(members, message);
+            realNetwork.multicast(members, context.signPush(message));
           }
         };
     boolean protectsLeaders = !expected.lies().contains(Lie.DEMAND_LEADER_CHANGE);

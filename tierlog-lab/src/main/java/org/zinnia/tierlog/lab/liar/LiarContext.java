@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.core.message.BatchOffer;
+import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.InboundMessage;
 import org.zinnia.tierlog.core.message.MessageReader;
 import org.zinnia.tierlog.core.message.PeerMessage;
@@ -149,6 +151,20 @@ final class LiarContext {
     Signer signer = environment.loadClientSigner(self, epoch.getCrypto());
     return Bundle.assemble(
         header, 0, signer.sign(header.createMessage(epoch.getClusterId())), instructions);
+  }
+
+  /** Signs a push that a behaviour has made up, if its view is led by a member of the coalition. */
+  PeerMessage signPush(PeerMessage message) {
+    if (message instanceof DisseminationMessage.BatchDelivery batch
+        && BatchOffer.NO_SIGNATURE.equals(batch.signature())
+        && batch.engine().lane() < epoch.getLaneCount()
+        && !batch.engine().isTopLayer()
+        && batch.engine().epoch() == epoch.getNumber()) {
+      int leader =
+          epoch.getCommittees().get(batch.engine().lane()).getLeader(batch.proposal().getView());
+      return isHonest(leader) ? batch : batch.withSignature(epoch, getKeys(leader).replySigner());
+    }
+    return message;
   }
 
   Bytes signStatement(int member, ValidatorSet validators, Statement statement) {

@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.TimeoutStatement;
+import org.zinnia.tierlog.core.message.BatchOffer;
 import org.zinnia.tierlog.core.message.DisseminationMessage;
 import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -56,8 +57,8 @@ final class MessageSigner {
       case EngineMessage.TimeoutVote timeoutVote ->
           signStatement(
               timeoutVote, new TimeoutStatement(timeoutVote.getEngine(), timeoutVote.round()));
-      case DisseminationMessage.RelayTopology topology ->
-          replaceField(topology, replySigner.sign(topology.createMessage(context.getEpoch())));
+      case BatchOffer offer ->
+          replaceField(offer, replySigner.sign(offer.createMessage(context.getEpoch())));
       case OrderingMessage.GroupBroadcast broadcast ->
           new OrderingMessage.GroupBroadcast(
               context.getSelf(),
@@ -128,7 +129,10 @@ final class MessageSigner {
             proposal.getJustify(),
             proposal.getNonces(),
             batch.payload());
-    return replaceField(replaceField(message, header), batch.body());
+    return message instanceof DisseminationMessage.BatchDelivery delivery
+        ? new DisseminationMessage.BatchDelivery(
+            header, delivery.viewCertificate(), delivery.pulled(), batch.body())
+        : new SyncMessage.OrderedBatch(header, batch.body());
   }
 
   /** Replaces the field of {@code value} that has the class of {@code replacement}. */

@@ -162,7 +162,7 @@ final class Twin extends Behavior implements ReplicaListener {
         context::isHonest,
         message.getTrafficClass() == TrafficClass.BULK
             ? new DisseminationMessage.BatchResponseEnd(side)
-            : new DisseminationMessage.RelayPause(side, false));
+            : new DisseminationMessage.RelayCancellation(side));
     // One half is too small for a roll call, and a twin that starts late cannot split the first
     // view.
     boolean isQuery = message instanceof PeerMessage.Agreement(EngineMessage.RecoveryQuery _);

@@ -91,7 +91,10 @@ final class TracePrinter implements Observer {
                   + " B"
                   + (m.pulled() ? " pulled" : "");
           case DisseminationMessage.LaneCommit m -> " " + m.certificate().getCommitted();
-          case DisseminationMessage.RelayPause m -> " " + m.isPaused();
+          case DisseminationMessage.RelaySubscription m ->
+              " " + m.engine() + " above " + m.received();
+          case DisseminationMessage.RelayCancellation m -> " " + m.engine();
+          case DisseminationMessage.RelayHubs m -> " " + m.hubs();
           case DisseminationMessage.BatchRequest m ->
               " " + m.held() + " to " + m.target() + " from block " + m.blockHeight();
           case OrderingMessage.BlockRequest m -> " " + m.blockHeight() + " to " + m.target();

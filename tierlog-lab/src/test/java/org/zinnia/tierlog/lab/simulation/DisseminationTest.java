@@ -38,7 +38,7 @@ class DisseminationTest {
   private static final class TrafficCounter implements Observer {
     final Map<Integer, Long> batchBytesBySender = new HashMap<>();
     final Map<ProposalRef, Integer> sizesByBatch = new HashMap<>();
-    final Set<PeerMessage> topologies = new HashSet<>();
+    final Set<PeerMessage> hubNotices = new HashSet<>();
     long pulledBytes;
 
     @Override
@@ -48,8 +48,8 @@ class DisseminationTest {
         batchBytesBySender.merge(machine.getMember(), byteCount, Long::sum);
         sizesByBatch.put(batch.proposal().getRef(), batch.body().getLength());
         pulledBytes += batch.pulled() ? byteCount : 0;
-      } else if (message instanceof DisseminationMessage.RelayTopology) {
-        topologies.add(message);
+      } else if (message instanceof DisseminationMessage.RelayHubs) {
+        hubNotices.add(message);
       }
     }
 
@@ -62,7 +62,7 @@ class DisseminationTest {
     void reset() {
       batchBytesBySender.clear();
       sizesByBatch.clear();
-      topologies.clear();
+      hubNotices.clear();
       pulledBytes = 0;
     }
   }
@@ -115,7 +115,7 @@ class DisseminationTest {
   }
 
   @Test
-  void shortPausesOfHubsLeaveTheTopologyUnchanged() {
+  void shortPausesOfHubsLeaveTheLeadersHubsUnchanged() {
     addLargeClient();
     measureTraffic();
 
@@ -126,7 +126,7 @@ class DisseminationTest {
       cluster.getScheduler().runFor(800);
     }
 
-    assertThat(counter.topologies).hasSize(1);
+    assertThat(counter.hubNotices).hasSize(1);
   }
 
   private void addLargeClient() {

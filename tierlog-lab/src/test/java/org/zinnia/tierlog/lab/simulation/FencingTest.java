@@ -193,7 +193,9 @@ class FencingTest {
     liar = committee.getLeader(genesis.getView());
     machines.forEach(Machine::startProcess);
     injectedMessages.add(
-        new DisseminationMessage.BatchDelivery(batch, null, false, BatchBody.EMPTY.getEncoding()));
+        new DisseminationMessage.BatchDelivery(batch, null, false, BatchBody.EMPTY.getEncoding())
+            .withSignature(
+                cluster.getEpoch(0), SimulatedKeys.createReplicaKeys(liar).replySigner()));
     cluster.getScheduler().runFor(STALL_MS);
     assertThat(appendedProposals).contains(batch);
 

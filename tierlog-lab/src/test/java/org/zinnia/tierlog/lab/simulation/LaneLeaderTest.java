@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.replica.ReplicaStatus;
@@ -89,24 +92,26 @@ class LaneLeaderTest {
 
   /** Bug 822: a leader that had been replaced for its slow link relayed its successor's batches. */
   @Test
-  void replacedLeaderIsNoRelayInTheFirstTopologyOfItsSuccessor() {
+  void replacedLeaderRelaysNoBatchOfItsSuccessorAtFirst() {
     Cluster cluster =
         Fixtures.startCluster(
-            ClusterSpec.create(7, 1, Scenario.CONTINENTAL).withLeaderRegion(),
+            ClusterSpec.create(14, 2, Scenario.CONTINENTAL).withLeaderRegion(),
             Invariant::createSafetyInvariants);
     cluster.addClient(new StreamId(0, 0), 100, 0);
     cluster.getScheduler().runFor(8000);
-    ValidatorSet committee = cluster.getEpoch(0).getCommittees().getFirst();
+    Epoch epoch = cluster.getEpoch(0);
+    ValidatorSet committee = epoch.getCommittees().get(epoch.getLane(0));
     int leader = committee.getLeader(View.FIRST);
-    List<DisseminationMessage.RelayTopology> topologies = new ArrayList<>();
+    Set<Integer> relays = new HashSet<>();
     cluster.addObserver(
         new Observer() {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof DisseminationMessage.RelayTopology topology
-                && topology.viewCertificate() != null) {
-              topologies.add(topology);
+            if (message instanceof DisseminationMessage.BatchDelivery batch
+                && batch.engine().equals(committee.getEngine())
+                && batch.proposal().getView().isAbove(View.FIRST)) {
+              relays.add(machine.getMember());
             }
           }
         });
@@ -118,11 +123,10 @@ class LaneLeaderTest {
             cluster.getMachines(),
             TrafficClass.BULK,
             cluster.getScheduler().getNowMs() + 5000);
-    cluster.getScheduler().runUntil(() -> !topologies.isEmpty(), 5000);
+    cluster.getScheduler().runUntil(() -> !relays.isEmpty(), 5000);
+    cluster.getScheduler().runFor(2L * epoch.getParameters().laneTimeoutMs());
 
-    DisseminationMessage.RelayTopology first = topologies.getFirst();
-    assertThat(first.roles().absentMembers().get(leader)).isFalse();
-    assertThat(first.roles().relaySlots().get(committee.getIndex(leader))).isFalse();
+    assertThat(relays).hasSizeGreaterThan(1).doesNotContain(leader);
   }
 
   /** Bug 72: an epoch's first leader had its grace period although its process was down. */

@@ -86,6 +86,9 @@ class LostBlockTest {
     Map<Item, Object> expected = loseEverywhere(cluster, isWholeSegment);
 
     Machine source = cluster.machines.getLast();
+    // Segments end at different records, so it may first have to restore what only others kept.
+    cluster.checkItems(source, expected);
+
     for (Machine machine : cluster.machines) {
       cluster.replaceDisk(machine, source, expected);
       source = machine;
@@ -175,6 +178,7 @@ class LostBlockTest {
   void newDiskGetsEveryItemAlthoughAllSourcesButOneLie(int seed) {
     RepairCluster cluster = new RepairCluster(seed, 6000, Set.of(1, 2));
     Map<Item, Object> expected = loseEverywhere(cluster, seed % 2 == 0);
+    cluster.checkItems(cluster.machines.getLast(), expected);
     if (seed == 4) {
       cluster.simulateOversizedOutcomes();
     }

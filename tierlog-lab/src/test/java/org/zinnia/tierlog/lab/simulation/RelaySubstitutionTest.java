@@ -70,7 +70,7 @@ class RelaySubstitutionTest {
   }
 
   @Test
-  void theLeaderPushesInPlaceOfAFaultyHub() {
+  void anotherMemberPushesInPlaceOfAFaultyHub() {
     startCluster(36);
     Epoch epoch = cluster.getEpoch(0);
     // Two lanes are active, and this one is the home of the client's stream.
@@ -94,7 +94,7 @@ class RelaySubstitutionTest {
           @Override
           public void onMessageSent(
               Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (machine.getMember() == leader
+            if (!faultyRelays.contains(machine.getMember())
                 && members.contains(validator)
                 && message instanceof DisseminationMessage.BatchDelivery batch
                 && batch.proposal().getBatch().hasContent()) {

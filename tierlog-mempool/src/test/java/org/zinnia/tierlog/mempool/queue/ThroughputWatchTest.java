@@ -10,7 +10,6 @@ import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.dissemination.lane.Dissemination;
 import org.zinnia.tierlog.dissemination.lane.Lane;
 import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
-import org.zinnia.tierlog.dissemination.relay.RelayExemption;
 import org.zinnia.tierlog.mempool.flow.LoadMeter;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
@@ -38,13 +37,7 @@ class ThroughputWatchTest {
           fixture.store,
           fixture.misbehavior,
           new LaneEnvironment(
-              epoch,
-              fixture.lanes,
-              new RelayExemption(1, () -> false),
-              _ -> {},
-              () -> false,
-              () -> false,
-              () -> false));
+              epoch, fixture.lanes, _ -> {}, () -> false, () -> false, () -> false, () -> 0));
   private final VerifiedBundle bundle = fixture.cluster.createBundle(new StreamId(1, 0), 0, 1, 100);
 
   /** The queue is that of a watched bundle, since a leader need not announce one. */

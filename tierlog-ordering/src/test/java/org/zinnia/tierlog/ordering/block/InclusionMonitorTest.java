@@ -14,7 +14,6 @@ import org.zinnia.tierlog.core.service.Outbox;
 import org.zinnia.tierlog.dissemination.LaneFixture;
 import org.zinnia.tierlog.dissemination.lane.Dissemination;
 import org.zinnia.tierlog.dissemination.lane.LaneEnvironment;
-import org.zinnia.tierlog.dissemination.relay.RelayExemption;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
@@ -60,11 +59,11 @@ class InclusionMonitorTest {
             new LaneEnvironment(
                 largeEpoch,
                 fixture.lanes,
-                new RelayExemption(1, () -> false),
                 _ -> {},
                 () -> false,
                 () -> false,
-                () -> false));
+                () -> false,
+                () -> 0));
     InclusionMonitor batchMonitor =
         new InclusionMonitor(
             fixture.clock,

@@ -26,7 +26,7 @@ public enum Domain {
   NEW_VIEW,
   REPLY,
   LOCK_REPLY,
-  RELAY_TOPOLOGY,
+  BATCH_OFFER,
   CHUNK,
   STATE,
   STREAM_COUNTERS,

@@ -64,7 +64,7 @@ class RevokedConnectionTest extends TransportFixture {
   }
 
   private PeerMessage createLaneMessage(long epoch) {
-    return new DisseminationMessage.RelayPause(new EngineId(epoch, 0), true);
+    return new DisseminationMessage.RelayCancellation(new EngineId(epoch, 0));
   }
 
   private void replaceKeys(EpochChain epochs) throws IOException {

@@ -1,0 +1,178 @@
+package org.zinnia.tierlog.dissemination.relay;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
+
+/** What all lanes of an epoch have learned about the peers that push or offer batches. */
+public final class PeerRecords {
+  /** A delay or a failure counts for this many lane timeouts. */
+  private static final int MEMORY_TIMEOUTS = 8;
+
+  /** Each further failure doubles the time for which a peer is avoided, this many times at most. */
+  private static final int MAX_BACKOFF_EXPONENT = 5;
+
+  /** A neighbour serves this fraction of the lanes at most, which bounds its upload to liars. */
+  private static final int LANE_SHARE_DIVISOR = 3;
+
+  private static final int MAX_LANES_PER_NEIGHBOR = 4;
+  private static final int MAX_SAMPLE_COUNT = 3;
+
+  /** A parent's queue may hold this many batches like the one that a new parent would send. */
+  private static final int SERVICE_FACTOR = 4;
+
+  private static final int MIN_STALL_MS = 20;
+
+  private final StepClock clock;
+  private final Epoch epoch;
+  private final BooleanSupplier isOverloaded;
+  private final @Nullable String ownRegion;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+
+  private final SequencedMap<Integer, Sample> samples = new LinkedHashMap<>();
+
+  private long polledMs;
+
+  private long resumedMs;
+  private long backlogEndMs;
+  private long backlogGapMs;
+
+  private record Sample(long serviceMs, long expiryMs) {}
+
+  private static final class Peer {
+    int subscriberCount;
+    int subscribedLaneCount;
+
+    int failureCount;
+    long avoidedUntilMs;
+    boolean isForger;
+  }
+
+  public PeerRecords(StepClock clock, Epoch epoch, int self, BooleanSupplier isOverloaded) {
+    this.isOverloaded = isOverloaded;
+    this.clock = clock;
+    this.epoch = epoch;
+    this.ownRegion = epoch.getValidators().contains(self) ? epoch.getMember(self).region() : null;
+  }
+
+  /**
+   * Returns in how many lanes a replica may subscribe to one neighbour, beside the planned ones.
+   */
+  public int getMaxLanesPerNeighbor() {
+    return Math.min(MAX_LANES_PER_NEIGHBOR, 1 + epoch.getLaneCount() / LANE_SHARE_DIVISOR);
+  }
+
+  /** Must be called in each poll. After a stall of this process, pushes are waiting to be read. */
+  public void onPoll() {
+    long stallMs = clock.getNowMs() - polledMs;
+    polledMs = clock.getNowMs();
+    if (stallMs > MIN_STALL_MS && polledMs + stallMs > backlogEndMs) {
+      backlogEndMs = polledMs + Math.min(stallMs, getMemoryMs() / 2);
+      backlogGapMs = Math.min(stallMs, epoch.getTiming().laneTimeoutMs()) / 4;
+      onChainExtended();
+    }
+  }
+
+  /** Reports a useful push. Those that have waited may take as long again as the stall. */
+  public void onChainExtended() {
+    resumedMs = Math.min(clock.getNowMs() + backlogGapMs, backlogEndMs);
+  }
+
+  /** Returns the time before which no peer is late, because this replica was. */
+  public long getResumedMs() {
+    return resumedMs;
+  }
+
+  public void setSubscriberCount(int peer, int subscriberCount) {
+    getPeer(peer).subscriberCount = subscriberCount;
+  }
+
+  /** Returns whether {@code peer} has sent an invalid signature, and gets no further check. */
+  public boolean isForger(int peer) {
+    return getPeer(peer).isForger;
+  }
+
+  public void markForger(int peer) {
+    getPeer(peer).isForger = true;
+  }
+
+  /**
+   * Returns by how much congestion may delay a correct parent. In an overload every push is queued,
+   * and a change of parent only adds copies and hops. A false report gains a liar that one delay.
+   */
+  long computeCongestionMs() {
+    long overloadMs =
+        isOverloaded.getAsBoolean() ? clock.applyPace(epoch.getTiming()).laneTimeoutMs() / 2 : 0;
+    return Math.max(overloadMs, SERVICE_FACTOR * computeServiceMs());
+  }
+
+  /**
+   * Returns how long even the quickest of the latest new parents has taken to push a batch that it
+   * held. That is congestion, which another parent would not cure, and which one liar cannot feign.
+   */
+  private long computeServiceMs() {
+    long serviceMs = Long.MAX_VALUE;
+    for (Sample sample : samples.values()) {
+      serviceMs =
+          clock.getNowMs() < sample.expiryMs()
+              ? Math.min(serviceMs, sample.serviceMs())
+              : serviceMs;
+    }
+    return serviceMs == Long.MAX_VALUE ? 0 : serviceMs;
+  }
+
+  /** Reports the time from a subscription to the first push of {@code peer}. */
+  void recordService(int peer, long serviceMs) {
+    samples.putLast(peer, new Sample(serviceMs, clock.getNowMs() + getMemoryMs()));
+    if (samples.size() > MAX_SAMPLE_COUNT) {
+      samples.pollFirstEntry();
+    }
+  }
+
+  /** Reports that {@code peer} has offered a batch, and has not pushed it in time. */
+  void recordFailure(int peer) {
+    Peer record = getPeer(peer);
+    record.avoidedUntilMs =
+        clock.getNowMs() + (getMemoryMs() << Math.min(record.failureCount++, MAX_BACKOFF_EXPONENT));
+  }
+
+  boolean isAvoided(int peer) {
+    return clock.getNowMs() < getPeer(peer).avoidedUntilMs;
+  }
+
+  boolean isRemote(int peer) {
+    return !epoch.getMember(peer).region().equals(ownRegion);
+  }
+
+  /** Returns how long a copy would wait behind those that {@code peer} sends beyond its share. */
+  long estimateQueueMs(int peer) {
+    int share = Math.min(epoch.getLaneCount(), RelayPlan.MAX_BUSY_LANES);
+    return Math.max(0, getSubscriberCount(peer) - share) * computeServiceMs();
+  }
+
+  int getSubscriberCount(int peer) {
+    return getPeer(peer).subscriberCount;
+  }
+
+  boolean hasLaneLeft(int peer) {
+    return getPeer(peer).subscribedLaneCount < getMaxLanesPerNeighbor();
+  }
+
+  /** Reports that this replica has begun or ended subscriptions that the plan does not have. */
+  void addSubscriptions(int peer, int laneCount) {
+    getPeer(peer).subscribedLaneCount += laneCount;
+  }
+
+  private long getMemoryMs() {
+    return (long) MEMORY_TIMEOUTS * epoch.getTiming().laneTimeoutMs();
+  }
+
+  private Peer getPeer(int peer) {
+    return peers.computeIfAbsent(peer, _ -> new Peer());
+  }
+}
