@@ -1,11 +1,10 @@
 // The section "Applications" of docs/reference/formats.md: which one executed an index, and its outcome names.
 
 import { check, Decoder, encodeExtension, encodeList, encodeString, parseHex } from "./encoding.js";
-import { findPage, readStateProof, STEM_OFFSET } from "./state.js";
+import { readStateProof } from "./state.js";
 
-const OUTCOMES_STEM = Buffer.of(240, 2, 0);
-const WIDTH_OFFSET = 32;
-const VALUES_OFFSET = STEM_OFFSET + OUTCOMES_STEM.length;
+const SCHEMA_TABLE = 240;
+const OUTCOME_KIND = 0;
 
 export interface Application {
   settings: Record<string, string>;
@@ -87,23 +86,16 @@ export function findFirstJarIndex(
 export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffer) {
   const proof = Decoder.decodeHex(schemaProof, readStateProof);
   check(proof.root.equals(applicationDigest), "the schema is not in the state");
-  const page = findPage(proof, OUTCOMES_STEM);
-  check(page !== undefined, "the schema proof omits the outcome codes");
-  const codes = [...Array(256).keys()].filter(
-    (code) => page.readUInt8(code >> 3) & (1 << (code & 7)),
-  );
-  const width = page.readInt16BE(WIDTH_OFFSET);
   const names: Record<number, string> = {
     254: "wrong_application",
     255: "application_error",
   };
-  let start = 0;
-  for (const [row, code] of codes.entries()) {
-    const end =
-      width < 0 ? page.readInt32BE(page.length - 4 * (codes.length - row)) : start + width;
-    // A value's first byte says whether the outcome is a rejection.
-    names[code] = page.toString("ascii", VALUES_OFFSET + start + 1, VALUES_OFFSET + end);
-    start = end;
+  for (let code = 0; code < 256; code++) {
+    const value = proof.findValue(SCHEMA_TABLE, Buffer.of(OUTCOME_KIND, code));
+    if (value !== undefined) {
+      // A value's first byte says whether the outcome is a rejection.
+      names[code] = value.toString("ascii", 1);
+    }
   }
   return names;
 }

@@ -71,6 +71,8 @@ export class Decoder {
   readHash = () => this.readFixed(32);
   readBytes = () => this.readFixed(this.readInt32());
 
+  peekByte = () => this.input[this.offset];
+
   hasRemaining = () => this.offset < this.input.length;
 
   /** Reads an unsigned LEB128 number. */

@@ -2,11 +2,11 @@
 
 import { check, computeSha256, Decoder, encodeInt32 } from "./encoding.js";
 import { foldRange, readPath } from "./proof.js";
-import { findPage, INNER_NODE, readStateProof, STEM_OFFSET } from "./state.js";
+import { INNER_NODE, readStateProof, type StateProof } from "./state.js";
 
 const MAX_INDEX = 2n ** 63n - 1n;
 const BATCH_LEAF = Buffer.of(17);
-const FEEDS_STEM_PREFIX = Buffer.of(241, 5);
+const FEEDS_TABLE = 241;
 
 /** Those of the built-in ledger. */
 export const EVENT_TYPES = { executed: 0, reservationExpired: 1, transferRejected: 2 };
@@ -52,12 +52,11 @@ const readFeedProof = (decoder: Decoder) => ({
   range: decoder.readOptional(() => ({ first: readPath(decoder), last: readPath(decoder) })),
 });
 
-function readHead(state: ReturnType<typeof readStateProof>, member: number) {
-  const stem = Buffer.concat([FEEDS_STEM_PREFIX, encodeInt32(member)]);
-  const page = findPage(state, stem);
-  return page === undefined
+function readHead(state: StateProof, member: number) {
+  const value = state.findValue(FEEDS_TABLE, Buffer.concat([encodeInt32(member), Buffer.of(0)]));
+  return value === undefined
     ? { batchCount: 0n, peaks: [], endIndex: 0n }
-    : Decoder.decodeBytes(page.subarray(STEM_OFFSET + stem.length), (decoder) => ({
+    : Decoder.decodeBytes(value, (decoder) => ({
         batchCount: decoder.readInt64(),
         peaks: decoder.readList(decoder.readHash),
         endIndex: decoder.readInt64(),

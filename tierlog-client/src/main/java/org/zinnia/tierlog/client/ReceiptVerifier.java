@@ -24,7 +24,6 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
 import org.zinnia.tierlog.protocol.proof.OutcomeProof;
 import org.zinnia.tierlog.protocol.state.QueryResult;
-import org.zinnia.tierlog.protocol.state.RowPage;
 
 /**
  * Verifies receipts from the genesis alone, without a network. Thread-safe.
@@ -113,16 +112,13 @@ public final class ReceiptVerifier {
     checkOneLog(file.order(), chain.copyUntil(checkpoint.epoch()));
     StateSummary summary = file.summary();
     OutcomeProof.checkSummary(summary, checkpoint);
-    // A range of keys of another length is always empty, and is adjacent to the table's real pages.
-    byte[] queryStem = RowPage.createStem(file.query().getTable(), file.query().getFirstKey());
-    for (RowPage page : file.proof().getPages()) {
-      byte[] stem = page.getStem();
-      InvalidProofException.checkProof(
-          stem[0] != queryStem[0] || stem[1] == queryStem[1],
-          "first_key has %d bytes, but the table's keys have %d",
-          queryStem[1],
-          stem[1]);
-    }
+    int keyBytes = file.query().getTable().keyBytes();
+    int storedKeyBytes = file.proof().findOtherKeyLength(file.query().getTable()).orElse(keyBytes);
+    InvalidProofException.checkProof(
+        storedKeyBytes == keyBytes,
+        "first_key has %d bytes, but the table's keys have %d",
+        keyBytes,
+        storedKeyBytes);
     return new Proven<>(
         file.proof().verifyQuery(file.query(), summary.applicationDigest()), summary.logSize());
   }

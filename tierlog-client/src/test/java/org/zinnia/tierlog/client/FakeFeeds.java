@@ -132,7 +132,7 @@ final class FakeFeeds {
       if (member < MEMBER_COUNT - 1) {
         encoder.writeByte(StateProof.BRANCH_TAG);
       }
-      encoder.writeByte(StateProof.PAGE_TAG).writeBytes(page.toBytes());
+      encoder.writeByte(StateProof.LEAF_TAG).writeBytes(page.toBytes());
     }
     return encoder.toBytes();
   }

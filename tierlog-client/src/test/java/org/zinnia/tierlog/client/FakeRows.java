@@ -46,7 +46,7 @@ final class FakeRows {
         encoder.writeByte(StateProof.BRANCH_TAG);
       }
       if (firstIndex <= index && index <= lastIndex) {
-        encoder.writeByte(StateProof.PAGE_TAG).writeBytes(page.toBytes());
+        encoder.writeByte(StateProof.LEAF_TAG).writeBytes(page.toBytes());
       } else {
         encoder.writeByte(StateProof.PRUNED_TAG).write(page.freeze());
       }

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.OutcomeCode;
 import org.zinnia.tierlog.application.Query;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.Member;
@@ -45,7 +46,7 @@ public final class ApplicationMachine implements StateMachine {
   private Configuration configuration;
   private @Nullable ApplicationSpec override;
 
-  /** The rows, while {@link #runtime} is null. */
+  /** The rows, with a reference, while {@link #runtime} is null. */
   private @Nullable StateSnapshot idleState;
 
   private @Nullable ApplicationRuntime runtime;
@@ -62,7 +63,7 @@ public final class ApplicationMachine implements StateMachine {
       StateSnapshot state) {
     this.factories = factories;
     this.configuration = configuration;
-    this.idleState = state;
+    this.idleState = retainState(state);
   }
 
   /** Returns what the application of {@code spec} sees of {@code configuration}. */
@@ -115,16 +116,18 @@ public final class ApplicationMachine implements StateMachine {
   private ApplicationRuntime startRuntime() {
     ApplicationSpec spec = Objects.requireNonNullElse(override, configuration.application());
     ApplicationConfiguration converted = convertConfiguration(configuration, spec);
+    StateSnapshot state = Objects.requireNonNull(idleState);
     ApplicationRuntime started =
         new ApplicationRuntime(
             factories.apply(spec, configuration.version()),
             converted,
-            Objects.requireNonNull(idleState),
+            configuration.version(),
+            state,
             this::logException);
-    started.setProtocolVersion(configuration.version());
     started.setUnnamedTerm(configuration.unnamedTerm());
     runtime = started;
     idleState = null;
+    state.release();
     started.beginBlock(timestampMs, logSize);
     if (isConfigurationDue) {
       isConfigurationDue = false;
@@ -135,7 +138,7 @@ public final class ApplicationMachine implements StateMachine {
 
   private void scheduleConfiguration() {
     if (runtime != null) {
-      idleState = runtime.createSnapshot();
+      idleState = runtime.createFinalSnapshot();
       runtime = null;
     }
     isConfigurationDue = true;
@@ -258,18 +261,19 @@ public final class ApplicationMachine implements StateMachine {
     return new RowSnapshot(
         idleState == null || isConfigurationDue
             ? callRuntime(ApplicationRuntime::createSnapshot)
-            : idleState);
+            : retainState(idleState));
   }
 
   @Override
   public void restoreSnapshot(List<Bytes> chunks, Hash expectedDigest, Configuration restored) {
-    shareSnapshot(
-        new RowSnapshot(StateSnapshot.loadChunks(chunks.iterator(), expectedDigest)), restored);
+    StateSnapshot loaded = StateSnapshot.loadChunks(chunks.iterator(), expectedDigest);
+    shareSnapshot(wrapSnapshot(loaded), restored);
+    loaded.release();
   }
 
   @Override
   public void shareSnapshot(Snapshot snapshot, Configuration restored) {
-    idleState = ((RowSnapshot) snapshot).state();
+    idleState = retainState(((RowSnapshot) snapshot).state());
     configuration = restored;
     runtime = null;
     isConfigurationDue = false;
@@ -287,7 +291,26 @@ public final class ApplicationMachine implements StateMachine {
     verifier.checkComplete();
   }
 
+  public static Snapshot wrapSnapshot(StateSnapshot state) {
+    return new RowSnapshot(state);
+  }
+
+  private static StateSnapshot retainState(StateSnapshot state) {
+    Checks.checkState(state.tryRetain(), "the snapshot has been released");
+    return state;
+  }
+
   private record RowSnapshot(StateSnapshot state) implements Snapshot {
+    @Override
+    public boolean tryRetain() {
+      return state.tryRetain();
+    }
+
+    @Override
+    public void release() {
+      state.release();
+    }
+
     @Override
     public Hash getDigest() {
       return state.getDigest();

@@ -41,6 +41,9 @@ public final class BlockExecutor {
 
   static final int SNAPSHOT_INTERVAL_BLOCKS = 512;
 
+  /** A state with fewer changes has its digest within a millisecond. */
+  private static final long MIN_OVERLAPPED_BYTES = 1L << 20;
+
   private static final System.Logger LOGGER = System.getLogger(BlockExecutor.class.getName());
 
   private final Configuration firstConfiguration;
@@ -78,7 +81,13 @@ public final class BlockExecutor {
   private volatile @Nullable CertifiedState certifiedState;
 
   /** The later of {@link #certifiedState} and the stored state, from which a restart resumes. */
-  private @Nullable ExecutionSnapshot resumeState;
+  private final SnapshotHolder resumeState = new SnapshotHolder();
+
+  /** Has the rows of {@link #certifiedState}. */
+  private final SnapshotHolder certifiedSnapshot = new SnapshotHolder();
+
+  /** The state at {@link #executedHeight}, if it is hashed while the next block is executed. */
+  private @Nullable PendingSnapshot pendingSnapshot;
 
   /**
    * Creates an executor of the span that starts at {@code baseHeight}. {@code machine} must be in
@@ -130,35 +139,73 @@ public final class BlockExecutor {
       resumeFromSnapshot();
       eventWriter = store.getEventStore().openWriter(executedHeight);
     }
-    if (executedHeight >= log.getContiguousHeight(executedHeight)) {
+    List<PendingSnapshot> dueSnapshots = new ArrayList<>(1);
+    CommittedBlock block;
+    try {
+      block = runNextBlock(dueSnapshots::add);
+    } finally {
+      publishPendingSnapshot();
+    }
+    if (block == null) {
       return false;
+    }
+    executedHeight = block.getHeight();
+    storeOutcomes(block.getCheckpoint().executedHeight());
+    store.recordExecutedHeight(executedHeight);
+    pendingSnapshot = dueSnapshots.isEmpty() ? null : dueSnapshots.getFirst();
+    if (pendingSnapshot != null
+        && (pendingSnapshot.application().getChangedBytes() < MIN_OVERLAPPED_BYTES
+            || !hasNextBlock()
+            || isAtSpanBase())) {
+      publishPendingSnapshot();
+    }
+    applyCertification(block);
+    return true;
+  }
+
+  private boolean hasNextBlock() {
+    return executedHeight < log.getContiguousHeight(executedHeight);
+  }
+
+  /** Returns the block, or null if it cannot be executed yet. */
+  private @Nullable CommittedBlock runNextBlock(Consumer<PendingSnapshot> snapshotListener) {
+    if (!hasNextBlock()) {
+      return null;
     }
     CommittedBlock block = log.readBlock(executedHeight + 1);
     RetroactiveUpgrade upgrade = RetroactiveUpgrade.findIn(block.getCheckpoint());
     if (upgrade != null && !upgrades.contains(upgrade)) {
       // The block was committed after the caller's check of isObsolete.
-      return false;
+      return null;
     }
-    BlockRunner blockRunner = state.mayRunJar(block.getCheckpoint()) ? runner : BlockRunner.DIRECT;
+    BlockRunner blockRunner = BlockRunner.DIRECT;
+    if (state.mayRunJar(block.getCheckpoint())) {
+      // A jar may never return, which must not withhold the previous summary.
+      publishPendingSnapshot();
+      blockRunner = runner;
+    }
     if (blockRunner.isDeferred(block.getHeight())) {
-      return false;
+      return null;
     }
-    // Hashing a jar's rows can exhaust the heap too, so the runner covers the snapshot.
-    List<ExecutionSnapshot> dueSnapshots = new ArrayList<>(1);
+    // Hashing a jar's pages can exhaust the heap too, so the runner covers the snapshot.
     Runnable task =
         () -> {
           executeInstructions(block);
           if (state.isSummaryDue(block.getHeight())) {
-            dueSnapshots.add(state.createSnapshot(block.proposal().getRef()));
+            snapshotListener.accept(state.beginSnapshot(block.proposal().getRef()));
           }
         };
     blockRunner.runBlock(block.getHeight(), task, this::isObsolete);
-    executedHeight = block.getHeight();
-    storeOutcomes(block.getCheckpoint().executedHeight());
-    store.recordExecutedHeight(executedHeight);
-    dueSnapshots.forEach(snapshot -> storeIfSpanEnds(publishSnapshot(snapshot)));
-    applyCertification(block);
-    return true;
+    return block;
+  }
+
+  private void publishPendingSnapshot() {
+    if (pendingSnapshot != null) {
+      ExecutionSnapshot snapshot = pendingSnapshot.finishSnapshot();
+      pendingSnapshot = null;
+      storeIfSpanEnds(publishSnapshot(snapshot));
+      snapshot.release();
+    }
   }
 
   /** Returns the latest certified state that this replica holds, or null if there is none yet. */
@@ -198,11 +245,11 @@ public final class BlockExecutor {
   }
 
   /**
-   * Lets this executor resume from the rows that {@code previous} has in memory. Readers still hold
-   * those, so loading them from the store would double the state in the heap.
+   * Lets this executor resume from the rows that {@code previous} has in memory. That is faster
+   * than loading them from the store.
    */
   void inheritState(BlockExecutor previous) {
-    resumeState = previous.resumeState;
+    resumeState.replaceSnapshot(previous.resumeState.getSnapshot());
   }
 
   long getFirstSkippedHeight() {
@@ -226,7 +273,7 @@ public final class BlockExecutor {
     isStarted = true;
     restoreBaseState();
     storedHeight = Long.MAX_VALUE;
-    resumeState = null;
+    resumeState.replaceSnapshot(null);
   }
 
   /**
@@ -234,8 +281,7 @@ public final class BlockExecutor {
    * this span. The stored snapshot makes them durable, and marks the span as executed.
    */
   private void storeIfSpanEnds(ExecutionSnapshot snapshot) {
-    if (log.getSpans().stream().anyMatch(span -> span.baseHeight() == executedHeight)
-        && store.hasBaseState(executedHeight)) {
+    if (isAtSpanBase() && store.hasBaseState(executedHeight)) {
       StateSummary expected =
           ExecutionSnapshot.Header.parse(store.readBaseState(executedHeight)).summary();
       Checks.checkState(
@@ -246,6 +292,10 @@ public final class BlockExecutor {
       storeEvents(snapshot);
       storeSnapshot(snapshot);
     }
+  }
+
+  private boolean isAtSpanBase() {
+    return log.getSpans().stream().anyMatch(span -> span.baseHeight() == executedHeight);
   }
 
   private void executeInstructions(CommittedBlock block) {
@@ -288,6 +338,7 @@ public final class BlockExecutor {
     OrderCertificate certificate = block.getOrderCertificate();
     if (certificate != null) {
       uncertifiedStates.onServed(snapshot.getHeight());
+      certifiedSnapshot.replaceSnapshot(snapshot);
       certifiedState =
           new CertifiedState(
               certificate,
@@ -296,7 +347,7 @@ public final class BlockExecutor {
               snapshot.streams()::proveCounters,
               snapshot::toChunks);
       if (snapshot.getHeight() >= storedHeight) {
-        resumeState = snapshot;
+        resumeState.replaceSnapshot(snapshot);
       }
     }
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
@@ -332,7 +383,7 @@ public final class BlockExecutor {
   private void storeSnapshot(ExecutionSnapshot snapshot) {
     store.writeSnapshot(snapshot.getHeight(), snapshot.toChunks());
     storedHeight = snapshot.getHeight();
-    resumeState = snapshot;
+    resumeState.replaceSnapshot(snapshot);
     bytesSinceStored = 0;
   }
 
@@ -366,10 +417,9 @@ public final class BlockExecutor {
 
   private void restoreState(ExecutionSnapshot.Header header, List<Bytes> chunks) {
     long height = header.summary().block().height();
+    ExecutionSnapshot held = resumeState.getSnapshot();
     StateMachine.Snapshot loaded =
-        resumeState != null && resumeState.summary().equals(header.summary())
-            ? resumeState.application()
-            : null;
+        held != null && held.summary().equals(header.summary()) ? held.application() : null;
     state.restoreSnapshot(
         header,
         chunks,
@@ -379,7 +429,8 @@ public final class BlockExecutor {
     executedHeight = height;
     storedHeight = executedHeight;
     ExecutionSnapshot restored = publishSnapshot(state.createSnapshot(header.summary().block()));
-    resumeState = restored;
+    resumeState.replaceSnapshot(restored);
+    restored.release();
     store
         .getEventStore()
         .expectBatches(

@@ -14,11 +14,20 @@ import org.zinnia.tierlog.protocol.proof.StreamCountersProof;
  * @param certificate its checkpoint has the summary's height and digest as {@code executedHeight}
  *     and {@code stateDigest}
  * @param counterProver proves the stream counters of a member
- * @param serializer returns the chunks from which {@link LogExecutor} resumes; it copies the state
+ * @param serializer returns the chunks from which {@link LogExecutor} resumes
  */
 public record CertifiedState(
     OrderCertificate certificate,
     StateSummary summary,
     StateMachine.Snapshot application,
     IntFunction<StreamCountersProof> counterProver,
-    Supplier<List<Bytes>> serializer) {}
+    Supplier<List<Bytes>> serializer) {
+  /** See {@link StateMachine.Snapshot#tryRetain}. Reading rows or chunks needs a reference. */
+  public boolean tryRetain() {
+    return application.tryRetain();
+  }
+
+  public void release() {
+    application.release();
+  }
+}

@@ -61,6 +61,16 @@ record ExecutionSnapshot(
     return summary.block().height();
   }
 
+  /** Requires that the caller has a reference already. */
+  void retain() {
+    Checks.checkState(
+        application.tryRetain(), "the state at height %d has been released", getHeight());
+  }
+
+  void release() {
+    application.release();
+  }
+
   List<Bytes> toChunks() {
     return ChunkList.prependChunk(
         new Encoder().writeByte(VERSION).write(summary).write(outcomes).write(streams).toBytes(),

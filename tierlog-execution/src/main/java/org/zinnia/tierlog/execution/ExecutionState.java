@@ -39,6 +39,7 @@ public final class ExecutionState {
   public record HashedOutcomes(Bytes codes, Hash leaf) {}
 
   private final StateMachine machine;
+  private final SnapshotHolder capturedSnapshot = new SnapshotHolder();
   private Configuration configuration;
   private long logSize;
   private int summaryIntervalBlocks = StateSummary.INTERVAL_BLOCKS;
@@ -122,12 +123,20 @@ public final class ExecutionState {
 
   /** Returns the summary of the current state, which is the one after {@code block}. */
   public StateSummary computeSummary(ProposalRef block) {
-    return createSnapshot(block).summary();
+    ExecutionSnapshot snapshot = createSnapshot(block);
+    snapshot.release();
+    return snapshot.summary();
   }
 
-  /** Returns a serialiser of the current state, which is the one after {@code block}. */
+  /**
+   * Returns a serialiser of the current state, which is the one after {@code block}. It and its
+   * chunks are valid until the next call.
+   */
   public Supplier<List<Bytes>> captureChunks(ProposalRef block) {
-    return createSnapshot(block)::toChunks;
+    ExecutionSnapshot snapshot = createSnapshot(block);
+    capturedSnapshot.replaceSnapshot(snapshot);
+    snapshot.release();
+    return snapshot::toChunks;
   }
 
   /** Restores a result of {@link #captureChunks}, and returns each stream's next sequence. */
@@ -138,17 +147,12 @@ public final class ExecutionState {
   }
 
   ExecutionSnapshot createSnapshot(ProposalRef block) {
+    return beginSnapshot(block).finishSnapshot();
+  }
+
+  PendingSnapshot beginSnapshot(ProposalRef block) {
     StateMachine.Snapshot application = machine.createSnapshot();
-    ExecutedCounters.Snapshot counters = streams.createSnapshot();
-    StateSummary summary =
-        new StateSummary(
-            block,
-            logSize,
-            outcomes.leafCount(),
-            outcomes.computeRoot(),
-            counters.computeDigest(),
-            application.getDigest());
-    return new ExecutionSnapshot(summary, outcomes, counters, application);
+    return new PendingSnapshot(block, logSize, outcomes, streams.createSnapshot(), application);
   }
 
   /** {@code loaded} is the application's state of {@code chunks}, if it is in memory already. */

@@ -108,15 +108,21 @@ public final class LogExecutor implements StateTransfer {
 
   /**
    * Has {@code listener} follow {@link #getCertifiedState}. On null it must release the previous
-   * state, or the heap would hold that beside the one that is loaded next.
+   * state, or the memory would hold that beside the one that is loaded next.
    */
   public void setStateListener(Consumer<@Nullable CertifiedState> listener) {
     stateListener = listener;
   }
 
+  /** A reader that fails to retain a state finds its successor, which is published first. */
   private void publishState(@Nullable CertifiedState state) {
+    CertifiedState previous = certifiedState;
+    Checks.checkState(state == null || state.tryRetain(), "the certified state has been released");
     certifiedState = state;
     stateListener.accept(state);
+    if (previous != null) {
+      previous.release();
+    }
   }
 
   private boolean tryMergeSpans() {

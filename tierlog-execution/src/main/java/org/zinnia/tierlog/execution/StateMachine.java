@@ -87,9 +87,20 @@ public interface StateMachine {
     restoreSnapshot(chunks, expectedDigest, configuration);
   }
 
-  /** An immutable state. Thread-safe. */
+  /**
+   * An immutable state. Thread-safe. Its creator has one reference, and reading its rows or chunks
+   * needs one.
+   */
   interface Snapshot {
-    /** Returns the state's {@link StateSummary#applicationDigest}. */
+    /** Adds a reference, unless the last one has been released. */
+    default boolean tryRetain() {
+      return true;
+    }
+
+    /** Drops a reference. After the last one the machine reuses the memory. */
+    default void release() {}
+
+    /** Waits for the state's {@link StateSummary#applicationDigest}. */
     Hash getDigest();
 
     /** Returns about how much memory this snapshot does not share with the previous one. */

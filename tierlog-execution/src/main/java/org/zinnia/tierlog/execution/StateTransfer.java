@@ -27,6 +27,29 @@ public interface StateTransfer {
   /** Returns the latest certified state that this replica holds, or null if there is none yet. */
   @Nullable CertifiedState getCertifiedState();
 
+  /** Like {@link #getCertifiedState}, with a reference to its rows that the caller must release. */
+  default @Nullable CertifiedState retainCertifiedState() {
+    CertifiedState state;
+    do {
+      state = getCertifiedState();
+    } while (state != null && !state.tryRetain());
+    return state;
+  }
+
+  /**
+   * Passes {@link #getCertifiedState} to {@code reader}, which may read its rows until it returns.
+   */
+  default void readCertifiedState(Consumer<@Nullable CertifiedState> reader) {
+    CertifiedState state = retainCertifiedState();
+    try {
+      reader.accept(state);
+    } finally {
+      if (state != null) {
+        state.release();
+      }
+    }
+  }
+
   /**
    * Returns a height from which certification has kept skipping every state that this replica had
    * retained, so that none is served, or 0 if it has not.

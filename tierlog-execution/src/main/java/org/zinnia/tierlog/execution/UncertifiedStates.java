@@ -18,7 +18,7 @@ import org.zinnia.tierlog.protocol.crypto.Hash;
  * next.
  */
 final class UncertifiedStates {
-  /** A snapshot retains every page that changed after it, at worst a copy of all balances. */
+  /** A snapshot retains every row that changed after it, at worst a copy of all balances. */
   private static final int MIN_SNAPSHOTS = 6;
 
   /**
@@ -58,6 +58,7 @@ final class UncertifiedStates {
       if (snapshots.size() < MIN_SNAPSHOTS
           || computeRetainedBytes() + snapshot.application().getChangedBytes()
               <= MAX_RETAINED_BYTES) {
+        snapshot.retain();
         snapshots.put(snapshot.getHeight(), snapshot);
       }
     }
@@ -88,6 +89,7 @@ final class UncertifiedStates {
         String.valueOf(digest));
     digests.headMap(height).clear();
     snapshots.headMap(height).keySet().forEach(this::recordSkip);
+    snapshots.headMap(height).values().forEach(ExecutionSnapshot::release);
     snapshots.headMap(height).clear();
     if (skippedHeights.size() == MAX_SKIPPED_SNAPSHOTS && !snapshots.containsKey(height)) {
       firstSkippedHeight = skippedHeights.getFirst();

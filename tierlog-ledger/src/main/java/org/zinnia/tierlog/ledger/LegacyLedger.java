@@ -194,8 +194,8 @@ final class LegacyLedger {
   }
 
   /** Returns the state in which the settlement application has the same members and balances. */
-  StateSnapshot migrateBalances() {
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
+  StateSnapshot migrateBalances(int protocolVersion) {
+    MerkleState state = StateSnapshot.EMPTY.openState(protocolVersion);
     for (int member = 0; member < layout.getMemberCount(); member++) {
       state.replaceValue(
           LedgerTables.MEMBERS, LongCodec.encodeKey(member), LongCodec.encodeValue(0));
@@ -214,7 +214,7 @@ final class LegacyLedger {
         SchemaTable.encodeRows(SettlementFactory.getSchema(ProtocolVersion.APPLICATIONS))) {
       state.replaceValue(SchemaTable.TABLE, row.getKey(), row.getValue());
     }
-    return state.createSnapshot();
+    return state.createFinalSnapshot();
   }
 
   /** Chunks have no proofs, but the configuration determines their total size. */

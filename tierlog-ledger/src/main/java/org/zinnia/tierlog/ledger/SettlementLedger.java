@@ -158,7 +158,7 @@ public final class SettlementLedger implements StateMachine {
       return;
     }
     if (machine == null) {
-      machine = createMachine(configuration, getLegacy().migrateBalances());
+      machine = createMachine(configuration, getLegacy().migrateBalances(configuration.version()));
       machine.overrideApplication(override);
       legacy = null;
     }

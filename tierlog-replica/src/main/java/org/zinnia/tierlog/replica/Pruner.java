@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.replica;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.message.Horizon;
 import org.zinnia.tierlog.core.message.SnapshotManifest;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
@@ -70,9 +71,12 @@ public final class Pruner {
       return;
     }
     runTimeMs += elapsedMs;
+    states.readCertifiedState(state -> maintainBases(state, retentionS));
+  }
+
+  private void maintainBases(@Nullable CertifiedState state, Long retentionS) {
     long retentionMs = retentionS * 1000;
     long intervalMs = retentionMs / BASES_PER_RETENTION;
-    CertifiedState state = states.getCertifiedState();
     if (state != null) {
       renewDiscardedExpiry(state.certificate());
     }

@@ -56,7 +56,7 @@ public final class ApplicationRuntime {
   private Instance instance;
   private long timestampMs;
   private long logSize;
-  private int protocolVersion = ProtocolVersion.LATEST;
+  private int protocolVersion;
   private long term;
   private long unnamedTerm;
 
@@ -73,9 +73,20 @@ public final class ApplicationRuntime {
       ApplicationConfiguration configuration,
       StateSnapshot snapshot,
       ExceptionListener exceptionListener) {
+    this(factory, configuration, ProtocolVersion.LATEST, snapshot, exceptionListener);
+  }
+
+  /** Applies the rules and the state's format of {@code protocolVersion} instead of the latest. */
+  public ApplicationRuntime(
+      ApplicationFactory factory,
+      ApplicationConfiguration configuration,
+      int protocolVersion,
+      StateSnapshot snapshot,
+      ExceptionListener exceptionListener) {
+    this.protocolVersion = protocolVersion;
     this.factory = factory;
     this.exceptionListener = exceptionListener;
-    this.state = new MerkleState(snapshot);
+    this.state = snapshot.openState(protocolVersion);
     this.prefetcher = state::addPrefetch;
     this.instance = createInstance(configuration);
   }
@@ -246,6 +257,12 @@ public final class ApplicationRuntime {
     StateSnapshot snapshot = state.createSnapshot();
     endCall();
     return snapshot;
+  }
+
+  /** Captures the state for a runtime that replaces this one. Every later call throws. */
+  public StateSnapshot createFinalSnapshot() {
+    beginCall();
+    return state.createFinalSnapshot();
   }
 
   /**

@@ -86,9 +86,7 @@ record BaseFile(Disk disk, long height) {
     try {
       // The first chunk is the header.
       for (Bytes chunk : chunks.subList(1, chunks.size())) {
-        Decoder.decodeAll(chunk, StateProof::decode)
-            .getPages()
-            .forEach(page -> page.collectRows(query, Integer.MAX_VALUE, rows));
+        rows.addAll(Decoder.decodeAll(chunk, StateProof::decode).listRows(query));
       }
     } catch (DecodeException | IllegalArgumentException _) {
       // A state from before protocol version 4 has no tables, and no events.

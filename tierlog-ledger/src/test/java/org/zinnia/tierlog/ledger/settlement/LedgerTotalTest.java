@@ -12,6 +12,7 @@ import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.MemberInfo;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.AccountId;
 import org.zinnia.tierlog.protocol.ledger.CurrencyCode;
 import org.zinnia.tierlog.protocol.ledger.LedgerInstruction;
@@ -131,7 +132,7 @@ class LedgerTotalTest {
   @ParameterizedTest
   @CsvSource({"4, 33554432", "5, 16777216"})
   void limitsTheOpenedAccountsOfAllMembersIncludingClosedOnes(int protocolVersion, int maxCount) {
-    MerkleState state = new MerkleState(runtime.createSnapshot());
+    MerkleState state = runtime.createSnapshot().openState(ProtocolVersion.LATEST);
     state.replaceValue(
         LedgerTables.TOTALS,
         LongCodec.encodeKey(LedgerTotal.OPENED_ACCOUNTS.key()),

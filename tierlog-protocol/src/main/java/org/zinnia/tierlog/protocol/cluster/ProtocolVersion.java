@@ -111,6 +111,9 @@ public final class ProtocolVersion {
   /** From this version on, the state after each small block can be certified. */
   public static final int BLOCK_SUMMARIES = 6;
 
+  /** From this version on, the state is a tree of small leaves for each table. */
+  public static final int ROW_TREES = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 

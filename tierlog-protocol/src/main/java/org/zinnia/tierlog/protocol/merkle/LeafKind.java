@@ -11,7 +11,10 @@ public enum LeafKind {
   STATE_PAGE(4),
   CLIENT_NONCE(5),
   ROW_PAGE(16),
-  FEED_BATCH(17);
+  FEED_BATCH(17),
+  ROW_LEAF(18),
+  ROW_BRANCH(19),
+  ROW_TABLES(20);
 
   private final byte prefix;
 
@@ -19,7 +22,7 @@ public enum LeafKind {
     this.prefix = (byte) prefix;
   }
 
-  byte getPrefix() {
+  public byte getPrefix() {
     return prefix;
   }
 

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -244,6 +245,22 @@ public final class RowPage {
         rows.add(new Row(createKey(slot), value));
       }
     }
+  }
+
+  public int getTableId() {
+    return Byte.toUnsignedInt(data[STEM_OFFSET]);
+  }
+
+  /** Returns all rows, in key order. */
+  public List<RowLeaf.Entry> listEntries() {
+    List<RowLeaf.Entry> entries = new ArrayList<>(rowCount);
+    for (int slot = 0; entries.size() < rowCount; slot++) {
+      byte[] value = getValue(slot);
+      if (value != null) {
+        entries.add(new RowLeaf.Entry(createKey(slot), value));
+      }
+    }
+    return entries;
   }
 
   byte[] createKey(int slot) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.SyncMessage;
@@ -134,12 +135,11 @@ final class EventBackfill {
     } else if (gaps.ranges().isEmpty() || !isKnown(gaps)) {
       oldBlockCount = -1;
     } else if (pause.hasExpired() && sources.isReady() && budget.isAvailable()) {
-      continueTurn(gaps);
+      states.readCertifiedState(state -> continueTurn(gaps, state));
     }
   }
 
-  private void continueTurn(EventStore.Gaps gaps) {
-    CertifiedState state = states.getCertifiedState();
+  private void continueTurn(EventStore.Gaps gaps, @Nullable CertifiedState state) {
     long executedCount = states.getExecutedOldBlockCount();
     if (state == null || oldBlockCount != executedCount) {
       oldBlockCount = executedCount;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -95,7 +96,9 @@ final class SnapshotSource {
   LongSupplier prepareOffer(int peer, SnapshotRequest request) {
     Pin pin = pinState(request);
     return () ->
-        sendAnswer(peer, pin == null ? SnapshotOffer.EMPTY : readOffer(pin, (int) request.epoch()));
+        sendAnswer(
+            peer,
+            readPin(pin, held -> readOffer(held, (int) request.epoch()), SnapshotOffer.EMPTY));
   }
 
   LongSupplier prepareRange(int peer, StateRequest request) {
@@ -106,20 +109,38 @@ final class SnapshotSource {
     }
     return () -> {
       Bytes range =
-          pin == null
-              ? Bytes.EMPTY
-              : pin.getEncoding().readRange(request.offset(), request.length());
+          readPin(
+              pin,
+              held -> held.getEncoding().readRange(request.offset(), request.length()),
+              Bytes.EMPTY);
       network.send(peer, new PeerMessage.Sync(new StateRange(request, range)));
       return range.getLength();
     };
   }
 
+  /** Returns {@code absent} if there is no pin, or if it has been evicted since the request. */
+  private static <T> T readPin(@Nullable Pin pin, Function<Pin, T> reader, T absent) {
+    if (pin == null || !pin.state.tryRetain()) {
+      return absent;
+    }
+    try {
+      return reader.apply(pin);
+    } finally {
+      pin.state.release();
+    }
+  }
+
   void poll() {
-    pins.removeIf(pin -> clock.isDue(pin.lastUseMs + PIN_IDLE_TIMEOUT_MS));
+    for (Pin pin : List.copyOf(pins)) {
+      if (clock.isDue(pin.lastUseMs + PIN_IDLE_TIMEOUT_MS)) {
+        pins.remove(pin);
+        pin.state.release();
+      }
+    }
   }
 
   private @Nullable Pin pinState(SnapshotRequest request) {
-    CertifiedState latest = states.getCertifiedState();
+    CertifiedState latest = states.retainCertifiedState();
     if (latest == null) {
       return null;
     }
@@ -137,8 +158,10 @@ final class SnapshotSource {
     if (isDue && (hasBlock || fresh.spanBase != null) && fresh.satisfies(request)) {
       pins.addLast(fresh);
       if (pins.size() > MAX_PINS) {
-        pins.removeFirst();
+        pins.removeFirst().state.release();
       }
+    } else {
+      latest.release();
     }
     Pin pin = pins.peekLast();
     if (pin == null || !pin.satisfies(request)) {

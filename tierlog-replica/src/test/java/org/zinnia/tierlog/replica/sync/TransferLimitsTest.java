@@ -26,6 +26,7 @@ import org.zinnia.tierlog.core.port.RecoveryMarker;
 import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.dissemination.LaneFixture;
+import org.zinnia.tierlog.execution.ApplicationMachine;
 import org.zinnia.tierlog.execution.CertifiedState;
 import org.zinnia.tierlog.execution.StateTransfer;
 import org.zinnia.tierlog.protocol.Limits;
@@ -47,6 +48,7 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 import org.zinnia.tierlog.protocol.log.StreamId;
 import org.zinnia.tierlog.protocol.merkle.MerkleAccumulator;
 import org.zinnia.tierlog.protocol.merkle.MerkleNodes;
+import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
 /** The largest state, and the largest outcomes of one block, that a replica sends. */
 class TransferLimitsTest {
@@ -106,7 +108,7 @@ class TransferLimitsTest {
         new CertifiedState(
             new OrderCertificate(Checkpoint.GENESIS, Hash.ZERO, genesis),
             new StateSummary(block.getRef(), 0, 0, Hash.ZERO, Hash.ZERO, Hash.ZERO),
-            null,
+            ApplicationMachine.wrapSnapshot(StateSnapshot.EMPTY),
             null,
             () ->
                 new ChunkList(

@@ -1,41 +1,20 @@
 package org.zinnia.tierlog.runtime.state;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
-import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.Decoder;
-import org.zinnia.tierlog.protocol.codec.Encoder;
+import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.merkle.MerkleHasher;
-import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.protocol.state.StateProof;
+import org.zinnia.tierlog.protocol.state.TreeProof;
 
 /**
  * The part of a serialized state that proves the rows of one key range. Its memory is that of the
  * chunks that the range touches, whatever the size of the state. Immutable.
  */
-public final class StateExcerpt {
-  /** A subtree of the trie, in which {@code pageCount} pages are not pruned. */
-  private record Node(
-      Hash hash, int pageCount, @Nullable RowPage page, @Nullable Node left, @Nullable Node right) {
-    static Node createBranch(Hash hash, Node left, Node right) {
-      return new Node(hash, left.pageCount + right.pageCount, null, left, right);
-    }
-  }
-
-  private final Node root;
-  private final List<RowPage> pages;
-
-  private StateExcerpt(Node root, List<RowPage> pages) {
-    this.root = root;
-    this.pages = pages;
-  }
+public interface StateExcerpt {
+  /** Returns an encoded {@link StateProof} of {@code query}, which must be within the range. */
+  Bytes proveQuery(Query query);
 
   /**
    * Finds {@code range} in the chunks of {@link StateSnapshot#listChunks}, by a binary search.
@@ -43,109 +22,30 @@ public final class StateExcerpt {
    * @throws IllegalArgumentException if a chunk that it reads is of another state
    * @throws DecodeException if one is malformed
    */
-  public static StateExcerpt loadRange(List<Bytes> chunks, Hash expectedDigest, Query range) {
-    byte[] firstStem = RowPage.createStem(range.getTable(), range.getFirstKey());
-    byte[] lastStem = RowPage.createStem(range.getTable(), range.getLastKey());
-    int firstIndex =
-        findFloorIndex(
-            chunks.size(),
-            index -> decodeChunk(chunks.get(index), expectedDigest).getPages().getFirst(),
-            firstStem);
-    Node root = new Node(expectedDigest, 0, null, null, null);
-    List<RowPage> pages = new ArrayList<>();
-    for (Bytes chunk : chunks.subList(firstIndex, chunks.size())) {
-      StateProof proof = decodeChunk(chunk, expectedDigest);
-      pages.addAll(proof.getPages());
-      root = mergeNodes(root, readNode(new Decoder(chunk), proof.getPages().iterator()));
-      if (pages.getLast().compareStem(lastStem) >= 0) {
-        break;
-      }
+  static StateExcerpt loadRange(List<Bytes> chunks, Hash expectedDigest, Query range) {
+    if (chunks.isEmpty()
+        || !(ChunkVerifier.decodeChunk(chunks.getLast(), expectedDigest) instanceof TreeProof)) {
+      return PagedExcerpt.loadRange(chunks, expectedDigest, range);
     }
-    return new StateExcerpt(root, pages);
-  }
-
-  /** Returns an encoded {@link StateProof} of {@code query}, which must be within the range. */
-  public Bytes proveQuery(Query query) {
-    byte[] firstStem = RowPage.createStem(query.getTable(), query.getFirstKey());
-    byte[] lastStem = RowPage.createStem(query.getTable(), query.getLastKey());
-    int firstIndex = findFloorIndex(pages.size(), pages::get, firstStem);
-    int lastIndex = firstIndex;
-    while (lastIndex < pages.size() - 1 && pages.get(lastIndex).compareStem(lastStem) < 0) {
-      lastIndex++;
-    }
-    Encoder encoder = new Encoder();
-    writeNode(encoder, root, firstIndex, lastIndex);
-    return encoder.toBytes();
-  }
-
-  /** Returns the index of the last page whose stem is at most {@code stem}, or 0. */
-  private static int findFloorIndex(int count, IntFunction<RowPage> pageLoader, byte[] stem) {
     int low = 0;
-    int high = count - 1;
+    int high = chunks.size() - 1;
     while (low < high) {
       int middle = (low + high + 1) >>> 1;
-      if (pageLoader.apply(middle).compareStem(stem) <= 0) {
-        low = middle;
-      } else {
+      if (decodeTree(chunks.get(middle), expectedDigest).startsAfter(range)) {
         high = middle - 1;
+      } else {
+        low = middle;
       }
     }
-    return low;
-  }
-
-  private static StateProof decodeChunk(Bytes chunk, Hash expectedDigest) {
-    StateProof proof = Decoder.decodeAll(chunk, StateProof::decode);
-    Checks.checkArgument(
-        proof.getRoot().equals(expectedDigest),
-        "a chunk leads to digest %s, expected %s",
-        proof.getRoot(),
-        expectedDigest);
-    return proof;
-  }
-
-  /** Reads a subtree of a valid proof, whose decoded pages follow in {@code decodedPages}. */
-  private static Node readNode(Decoder decoder, Iterator<RowPage> decodedPages) {
-    return switch (decoder.readByte()) {
-      case StateProof.BRANCH_TAG -> {
-        Node left = readNode(decoder, decodedPages);
-        Node right = readNode(decoder, decodedPages);
-        yield Node.createBranch(MerkleHasher.hashNode(left.hash(), right.hash()), left, right);
-      }
-      case StateProof.PAGE_TAG -> {
-        var _ = decoder.readBytes(Integer.MAX_VALUE);
-        RowPage page = decodedPages.next();
-        yield new Node(page.freeze(), 1, page, null, null);
-      }
-      default -> new Node(Hash.decode(decoder), 0, null, null, null);
-    };
-  }
-
-  /** Both stand for the same subtree, and have no page in common. */
-  private static Node mergeNodes(Node first, Node second) {
-    if (first.pageCount() == 0 || second.pageCount() == 0) {
-      return first.pageCount() == 0 ? second : first;
+    TreeProof merged = decodeTree(chunks.get(low), expectedDigest);
+    while (++low < chunks.size() && !merged.coversQuery(range)) {
+      merged = merged.mergeProof(decodeTree(chunks.get(low), expectedDigest));
     }
-    return Node.createBranch(
-        first.hash(),
-        mergeNodes(Objects.requireNonNull(first.left()), Objects.requireNonNull(second.left())),
-        mergeNodes(Objects.requireNonNull(first.right()), Objects.requireNonNull(second.right())));
+    TreeProof excerpt = merged.selectQuery(range);
+    return query -> excerpt.selectQuery(query).toBytes();
   }
 
-  /** Prunes all but the pages from {@code firstIndex} to {@code lastIndex} of {@code node}. */
-  private static void writeNode(Encoder encoder, Node node, int firstIndex, int lastIndex) {
-    if (Math.max(firstIndex, 0) > Math.min(lastIndex, node.pageCount() - 1)) {
-      encoder.writeByte(StateProof.PRUNED_TAG).write(node.hash());
-    } else if (node.page() != null) {
-      encoder.writeByte(StateProof.PAGE_TAG).writeBytes(node.page().toBytes());
-    } else {
-      Node left = Objects.requireNonNull(node.left());
-      encoder.writeByte(StateProof.BRANCH_TAG);
-      writeNode(encoder, left, firstIndex, lastIndex);
-      writeNode(
-          encoder,
-          Objects.requireNonNull(node.right()),
-          firstIndex - left.pageCount(),
-          lastIndex - left.pageCount());
-    }
+  private static TreeProof decodeTree(Bytes chunk, Hash expectedDigest) {
+    return (TreeProof) ChunkVerifier.decodeChunk(chunk, expectedDigest);
   }
 }

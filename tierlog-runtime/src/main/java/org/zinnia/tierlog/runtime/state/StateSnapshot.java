@@ -1,40 +1,26 @@
 package org.zinnia.tierlog.runtime.state;
 
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
-import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
-import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.protocol.state.StateProof;
-import org.zinnia.tierlog.runtime.state.TrieNode.Branch;
-import org.zinnia.tierlog.runtime.state.TrieNode.Leaf;
 
-/** One version of a {@link MerkleState}. Immutable, so any thread may read it without a lock. */
-public final class StateSnapshot {
-  public static final StateSnapshot EMPTY = new StateSnapshot(null, 0);
-
-  /** A proof or a chunk gets no further page once its pages have this size. */
-  static final int TARGET_PROOF_BYTES = 1 << 20;
-
-  private final @Nullable TrieNode root;
-  private final Hash digest;
-  private final long changedBytes;
-
-  StateSnapshot(@Nullable TrieNode root, long changedBytes) {
-    this.root = root;
-    this.digest = root == null ? Hash.ZERO : root.freeze();
-    this.changedBytes = changedBytes;
-  }
+/**
+ * One version of a {@link MerkleState}. Immutable, so any thread may read it.
+ *
+ * <p>It counts references, and starts with one. After the last {@link #release} a read of its rows
+ * may throw {@link IllegalStateException}. Without it, the memory is reused only once the collector
+ * has found the snapshot unreachable.
+ */
+public sealed interface StateSnapshot permits PagedSnapshot, TreeSnapshot {
+  StateSnapshot EMPTY = new PagedSnapshot(null, 0);
 
   /**
    * Rebuilds a state from the chunks of {@link #listChunks}, and retains none of them.
@@ -42,161 +28,52 @@ public final class StateSnapshot {
    * @throws IllegalArgumentException if a chunk is missing, out of order or of another state
    * @throws DecodeException if one is malformed
    */
-  public static StateSnapshot loadChunks(Iterator<Bytes> chunks, Hash expectedDigest) {
+  static StateSnapshot loadChunks(Iterator<Bytes> chunks, Hash expectedDigest) {
     ChunkVerifier verifier = new ChunkVerifier(expectedDigest);
-    TrieNode root = null;
-    while (chunks.hasNext()) {
-      for (RowPage page : verifier.verifyChunk(chunks.next())) {
-        root = PageTrie.insertPage(root, page);
-      }
-    }
-    StateSnapshot snapshot = new StateSnapshot(root, 0);
+    StateLoader loader = new StateLoader();
+    chunks.forEachRemaining(chunk -> loader.addChunk(verifier.verifyChunk(chunk)));
+    verifier.checkComplete();
+    StateSnapshot snapshot = loader.createSnapshot();
     Checks.checkArgument(
-        snapshot.digest.equals(expectedDigest),
-        "a chunk is missing: the loaded rows have digest %s, expected %s",
-        snapshot.digest,
+        snapshot.getDigest().equals(expectedDigest),
+        "the loaded rows have digest %s, expected %s",
+        snapshot.getDigest(),
         expectedDigest);
     return snapshot;
   }
 
-  @Nullable TrieNode getRoot() {
-    return root;
-  }
+  /**
+   * Returns a state that continues from this one, which stays unchanged. From {@link
+   * ProtocolVersion#ROW_TREES} on, it converts the rows of an earlier version.
+   */
+  MerkleState openState(int protocolVersion);
 
-  /** Returns the root hash, which depends on the rows and not on the order of past writes. */
-  public Hash getDigest() {
-    return digest;
-  }
+  /**
+   * Waits for the root hash, which depends on the rows and not on the order of past writes. It
+   * needs no reference.
+   */
+  Hash getDigest();
 
   /** Returns about how much memory this snapshot does not share with the previous one. */
-  public long getChangedBytes() {
-    return changedBytes;
-  }
+  long getChangedBytes();
 
-  /** Returns the total size of the chunks, without the paths that link each to the root. */
-  public long getEncodedBytes() {
-    return root == null ? 0 : root.getEncodedBytes();
-  }
+  /** Returns about the total size of the chunks. */
+  long getEncodedBytes();
 
   /** Returns a copy of the value of {@code key}, or null if there is none. */
-  public byte @Nullable [] getValue(Table table, byte[] key) {
-    RowPage page = PageTrie.findPage(root, RowPage.createStem(table, key));
-    return page == null ? null : page.getValue(RowPage.getSlot(key));
-  }
+  byte @Nullable [] getValue(Table table, byte[] key);
 
   /** Returns an encoded {@link StateProof} of the query's key range, or of a prefix of it. */
-  public Bytes proveQuery(Query query) {
-    if (root == null) {
-      return new Encoder().writeByte(StateProof.PRUNED_TAG).write(digest).toBytes();
-    }
-    byte[] firstStem = RowPage.createStem(query.getTable(), query.getFirstKey());
-    byte[] lastStem = RowPage.createStem(query.getTable(), query.getLastKey());
-    PageRange range = new PageRange();
-    PageTrie.visitPagesFrom(
-        root,
-        firstStem,
-        page -> {
-          range.addPage(page);
-          return page.compareStem(range.isFull() ? firstStem : lastStem) < 0;
-        });
-    return encodeProof(range);
-  }
+  Bytes proveQuery(Query query);
 
   /**
    * Serializes the state lazily, for {@link #loadChunks}. Each chunk is a {@link StateProof} of
-   * about 1 MiB, and is encoded at each access.
+   * about 1 MiB, and is encoded at each access. Equal states have equal chunks.
    */
-  public List<Bytes> listChunks() {
-    List<PageRange> ranges =
-        Stream.iterate(
-                selectPagesAfter(PageTrie.createMinStem()),
-                range -> !range.pages.isEmpty(),
-                range -> selectPagesAfter(range.pages.getLast().getStem()))
-            .toList();
-    return new ChunkList(
-        ranges.stream().mapToInt(this::computeProofBytes), index -> encodeProof(ranges.get(index)));
-  }
+  List<Bytes> listChunks();
 
-  private PageRange selectPagesAfter(byte[] stem) {
-    PageRange range = new PageRange();
-    PageTrie.visitPagesFrom(
-        root,
-        stem,
-        page -> {
-          if (page.compareStem(stem) > 0) {
-            range.addPage(page);
-          }
-          return !range.isFull();
-        });
-    return range;
-  }
+  /** Adds a reference, unless the last one has been released. */
+  boolean tryRetain();
 
-  private Bytes encodeProof(PageRange range) {
-    Encoder encoder = new Encoder(computeProofBytes(range));
-    writeSubtree(
-        encoder,
-        Objects.requireNonNull(root),
-        range.pages.getFirst().getStem(),
-        range.pages.getLast().getStem());
-    return encoder.toBytes();
-  }
-
-  /** Each stem is in the subtree, or is null if the range extends beyond that side of it. */
-  private static void writeSubtree(
-      Encoder encoder, TrieNode node, byte @Nullable [] firstStem, byte @Nullable [] lastStem) {
-    if (!(node instanceof Branch branch)) {
-      encoder.writeByte(StateProof.PAGE_TAG).writeBytes(((Leaf) node).page().toBytes());
-      return;
-    }
-    boolean omitsLeft = firstStem != null && PageTrie.isBitSet(firstStem, branch.bitIndex);
-    boolean omitsRight = lastStem != null && !PageTrie.isBitSet(lastStem, branch.bitIndex);
-    encoder.writeByte(StateProof.BRANCH_TAG);
-    if (omitsLeft) {
-      encoder.writeByte(StateProof.PRUNED_TAG).write(branch.getChild(false).freeze());
-    } else {
-      writeSubtree(encoder, branch.getChild(false), firstStem, omitsRight ? lastStem : null);
-    }
-    if (omitsRight) {
-      encoder.writeByte(StateProof.PRUNED_TAG).write(branch.getChild(true).freeze());
-    } else {
-      writeSubtree(encoder, branch.getChild(true), omitsLeft ? firstStem : null, lastStem);
-    }
-  }
-
-  private int computeProofBytes(PageRange range) {
-    return (int)
-        computeSubtreeBytes(
-            Objects.requireNonNull(root),
-            range.pages.getFirst().getStem(),
-            range.pages.getLast().getStem());
-  }
-
-  /** Returns how much {@link #writeSubtree} writes. */
-  private static long computeSubtreeBytes(
-      TrieNode node, byte @Nullable [] firstStem, byte @Nullable [] lastStem) {
-    if (!(node instanceof Branch branch) || (firstStem == null && lastStem == null)) {
-      return node.getEncodedBytes();
-    }
-    boolean omitsLeft = firstStem != null && PageTrie.isBitSet(firstStem, branch.bitIndex);
-    boolean omitsRight = lastStem != null && !PageTrie.isBitSet(lastStem, branch.bitIndex);
-    return omitsLeft || omitsRight
-        ? 2 + Hash.BYTES + computeSubtreeBytes(branch.getChild(omitsLeft), firstStem, lastStem)
-        : 1
-            + computeSubtreeBytes(branch.getChild(false), firstStem, null)
-            + computeSubtreeBytes(branch.getChild(true), null, lastStem);
-  }
-
-  private static final class PageRange {
-    final List<RowPage> pages = new ArrayList<>();
-    int byteCount;
-
-    void addPage(RowPage page) {
-      pages.add(page);
-      byteCount += page.getByteCount();
-    }
-
-    boolean isFull() {
-      return byteCount >= TARGET_PROOF_BYTES;
-    }
-  }
+  void release();
 }

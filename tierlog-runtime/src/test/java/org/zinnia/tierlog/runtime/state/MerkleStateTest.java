@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.application.LongCodec;
@@ -21,16 +23,20 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.DecodeException;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.proof.InvalidProofException;
+import org.zinnia.tierlog.protocol.state.PageProof;
 import org.zinnia.tierlog.protocol.state.QueryResult;
 import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.protocol.state.StateProof;
 
+@ParameterizedClass
+@ValueSource(ints = {ProtocolVersion.APPLICATIONS, ProtocolVersion.ROW_TREES})
 class MerkleStateTest {
   private static final Table NUMBERS = new Table(2, "numbers", 8);
 
@@ -44,6 +50,8 @@ class MerkleStateTest {
           new Table(255, "longest", Table.MAX_KEY_BYTES));
 
   private static final byte[] KEY_BYTES = {0, 0, 0, 1, 63, 64, -128, -1};
+
+  @Parameter int protocolVersion;
 
   /** Varies the first and the last two bytes, so that keys recur and pages have several rows. */
   private static byte[] drawKey(Random random, Table table) {
@@ -77,8 +85,12 @@ class MerkleStateTest {
     return Decoder.decodeAll(proof, StateProof::decode);
   }
 
-  private static StateSnapshot createNumbers(int rowCount, int valueBytes) {
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
+  private StateSnapshot createNumbers(int rowCount, int valueBytes) {
+    return createNumbers(protocolVersion, rowCount, valueBytes);
+  }
+
+  private static StateSnapshot createNumbers(int protocolVersion, int rowCount, int valueBytes) {
+    MerkleState state = StateSnapshot.EMPTY.openState(protocolVersion);
     for (long key = 0; key < rowCount; key++) {
       state.replaceValue(
           NUMBERS, LongCodec.encodeKey(key), Arrays.copyOf(LongCodec.encodeValue(key), valueBytes));
@@ -94,7 +106,7 @@ class MerkleStateTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void everySnapshotProvesTheRowsOfASortedMapAtItsTime(int seed) {
     Random random = new Random(seed);
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
+    MerkleState state = StateSnapshot.EMPTY.openState(protocolVersion);
     NavigableMap<String, Row> model = new TreeMap<>();
     Map<StateSnapshot, NavigableMap<String, Row>> versions = new LinkedHashMap<>();
     for (int round = 0; round < 40; round++) {
@@ -128,8 +140,8 @@ class MerkleStateTest {
   }
 
   /** Inserts each row once, in another order than the test did. */
-  private static Hash computeDigest(NavigableMap<String, Row> rows) {
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
+  private Hash computeDigest(NavigableMap<String, Row> rows) {
+    MerkleState state = StateSnapshot.EMPTY.openState(protocolVersion);
     rows.descendingMap()
         .forEach(
             (key, row) ->
@@ -157,12 +169,13 @@ class MerkleStateTest {
 
   @Test
   void rejectsAProofThatReplacesAnInnerPageByItsHash() {
-    StateSnapshot snapshot = createNumbers(3 * RowPage.SLOT_COUNT, 6);
-    List<RowPage> pages = decodeProof(snapshot.proveQuery(Query.selectAll(NUMBERS))).getPages();
+    StateSnapshot snapshot = createNumbers(ProtocolVersion.APPLICATIONS, 3 * RowPage.SLOT_COUNT, 6);
+    List<RowPage> pages =
+        ((PageProof) decodeProof(snapshot.proveQuery(Query.selectAll(NUMBERS)))).getPages();
     Encoder proof = new Encoder().writeByte(StateProof.BRANCH_TAG).writeByte(StateProof.BRANCH_TAG);
-    proof.writeByte(StateProof.PAGE_TAG).writeBytes(pages.get(0).toBytes());
+    proof.writeByte(StateProof.LEAF_TAG).writeBytes(pages.get(0).toBytes());
     proof.writeByte(StateProof.PRUNED_TAG).write(pages.get(1).freeze());
-    proof.writeByte(StateProof.PAGE_TAG).writeBytes(pages.get(2).toBytes());
+    proof.writeByte(StateProof.LEAF_TAG).writeBytes(pages.get(2).toBytes());
 
     assertThatThrownBy(() -> decodeProof(proof.toBytes()))
         .hasMessageContaining("omits a subtree between two pages");
@@ -184,7 +197,7 @@ class MerkleStateTest {
 
   @Test
   void noProofWithAFlippedBitVerifies() {
-    MerkleState state = new MerkleState(createNumbers(RowPage.SLOT_COUNT + 3, 6));
+    MerkleState state = createNumbers(RowPage.SLOT_COUNT + 3, 6).openState(protocolVersion);
     state.replaceValue(NUMBERS, LongCodec.encodeKey(300), new byte[9]);
     StateSnapshot snapshot = state.createSnapshot();
     Query query = selectNumbers(257, 300);
@@ -209,7 +222,7 @@ class MerkleStateTest {
     for (Query query = selectNumbers(7, 2900); query != null; answerCount++) {
       Bytes proof = snapshot.proveQuery(query);
       QueryResult result = decodeProof(proof).verifyQuery(query, snapshot.getDigest());
-      assertThat(proof.getLength()).isLessThan(2 * StateSnapshot.TARGET_PROOF_BYTES);
+      assertThat(proof.getLength()).isLessThan(2 * StateProof.TARGET_BYTES);
       result.rows().forEach(row -> keys.add(LongCodec.decodeKey(row.getKey())));
       query = result.remainder();
     }
@@ -247,11 +260,12 @@ class MerkleStateTest {
 
   @Test
   void aSnapshotCountsOnlyThePagesThatChanged() {
-    MerkleState state = new MerkleState(createNumbers(100_000, 6));
+    MerkleState state = createNumbers(100_000, 6).openState(protocolVersion);
 
     state.replaceValue(NUMBERS, LongCodec.encodeKey(5), LongCodec.encodeValue(1));
 
-    assertThat(state.createSnapshot().getChangedBytes()).isBetween(1536L, 4096L);
+    long leafBytes = protocolVersion < ProtocolVersion.ROW_TREES ? 1536 : 448;
+    assertThat(state.createSnapshot().getChangedBytes()).isBetween(leafBytes, 8 * leafBytes / 3);
     assertThat(state.createSnapshot().getChangedBytes()).isZero();
   }
 }

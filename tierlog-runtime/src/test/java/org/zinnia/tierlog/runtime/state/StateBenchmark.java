@@ -1,62 +1,138 @@
 package org.zinnia.tierlog.runtime.state;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.SplittableRandom;
-import java.util.function.LongUnaryOperator;
 import org.zinnia.tierlog.application.LongCodec;
-import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
-import org.zinnia.tierlog.protocol.state.RowPage;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
-/**
- * Compares Merkle structures, by choosing keys under which the trie becomes each of them. A summary
- * follows every 96,000 uniform updates of a million rows. journal/merkle-state.md has the results.
- */
+/** Times the state alone, with a digest after each block. journal/row-trees.md has the results. */
 public final class StateBenchmark {
-  private static final Table TABLE = new Table(0, "rows", Long.BYTES);
-  private static final int ROW_COUNT = 1_000_000;
-  private static final int UPDATES_PER_SUMMARY = 96_000;
-  private static final int WARM_UP_SUMMARIES = 6;
-  private static final int MEASURED_SUMMARIES = 10;
+  private static final Table ACCOUNTS = new Table(0, "accounts", Long.BYTES);
+  private static final Table ALIASES = new Table(1, "aliases", 16);
+  private static final int MEMBER_COUNT = 300;
+  private static final int RUN_LENGTH = 32;
+  private static final int RETAINED_SNAPSHOTS = 4;
 
-  private StateBenchmark() {}
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Deque<StateSnapshot> snapshots = new ArrayDeque<>();
+  private final int rowCount;
+  private MerkleState state;
 
-  /** Takes the rows in a leaf, from 1 to 256, or {@code hashed} for one under a hashed key. */
-  public static void main(String[] args) {
-    int rowsPerLeaf = args[0].equals("hashed") ? 0 : Integer.parseInt(args[0]);
-    LongUnaryOperator createKey =
-        rowsPerLeaf == 0
-            ? row -> new SplittableRandom(row).nextLong()
-            : row -> row / rowsPerLeaf * RowPage.SLOT_COUNT + row % rowsPerLeaf;
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
-    for (int row = 0; row < ROW_COUNT; row++) {
-      putValue(state, createKey.applyAsLong(row), 0);
-    }
-    SplittableRandom random = new SplittableRandom(1);
-    long startNs = 0;
-    for (int summary = -WARM_UP_SUMMARIES; summary < MEASURED_SUMMARIES; summary++) {
-      if (summary == 0) {
-        startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-      }
-      for (int update = 0; update < UPDATES_PER_SUMMARY; update++) {
-        putValue(state, createKey.applyAsLong(random.nextInt(ROW_COUNT)), update);
-      }
-      state.createSnapshot();
-    }
-    long cpuNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs;
-    System.gc();
-    long heapBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-    Query query = Query.selectKey(TABLE, LongCodec.encodeKey(createKey.applyAsLong(0)));
-    System.out.printf(
-        "%d ns for an update, %d heap bytes for a row, %d bytes for a proof%n",
-        cpuNs / MEASURED_SUMMARIES / UPDATES_PER_SUMMARY,
-        heapBytes / ROW_COUNT,
-        state.createSnapshot().proveQuery(query).getLength());
+  private StateBenchmark(int protocolVersion, int rowCount) {
+    this.state = StateSnapshot.EMPTY.openState(protocolVersion);
+    this.rowCount = rowCount;
   }
 
-  private static void putValue(MerkleState state, long key, long value) {
-    if (state.tryReplaceLong(TABLE, key, value) == MerkleState.NOT_REPLACED) {
-      state.replaceValue(TABLE, LongCodec.encodeKey(key), LongCodec.encodeValue(value));
+  /** Takes {@code transfers} or {@code inserts}, a protocol version, rows, and a block's size. */
+  public static void main(String[] args) {
+    StateBenchmark benchmark =
+        new StateBenchmark(Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+    int blockSize = Integer.parseInt(args[3]);
+    if (args[0].equals("transfers")) {
+      measureTask("creating a row", benchmark.rowCount, benchmark::createAccounts);
+      for (int round = 0; round < 4; round++) {
+        benchmark.measureBlocks("a transfer", 1_000_000, blockSize, benchmark::executeTransfers);
+      }
+    } else {
+      for (int round = 0; round < 10; round++) {
+        benchmark.measureBlocks(
+            "an insert", benchmark.rowCount / 10, blockSize, benchmark::insertRows);
+      }
     }
+    StateSnapshot last = benchmark.snapshots.getLast();
+    System.out.printf("the chunks have %d MB%n", last.getEncodedBytes() / 1_000_000);
+    measureTask("encoding a row", benchmark.rowCount, () -> last.listChunks().forEach(_ -> {}));
+    measureTask(
+        "encoding and loading a row",
+        benchmark.rowCount,
+        () -> StateSnapshot.loadChunks(last.listChunks().iterator(), last.getDigest()));
+    measureTask(
+        "migrating or copying a row",
+        benchmark.rowCount,
+        () -> last.openState(ProtocolVersion.LATEST).createSnapshot().getDigest());
+  }
+
+  private void measureBlocks(String name, int operationCount, int blockSize, Runnable run) {
+    int blockCount = operationCount / blockSize;
+    measureTask(
+        name,
+        (long) blockCount * (blockSize / RUN_LENGTH) * RUN_LENGTH,
+        () -> {
+          for (int block = 0; block < blockCount; block++) {
+            for (int count = blockSize / RUN_LENGTH; count > 0; count--) {
+              run.run();
+            }
+            endBlock();
+          }
+          var _ = snapshots.getLast().getDigest();
+        });
+  }
+
+  /** Waits for the previous block's digest, as an executor with a backlog does. */
+  private void endBlock() {
+    if (!snapshots.isEmpty()) {
+      var _ = snapshots.getLast().getDigest();
+    }
+    snapshots.add(state.createSnapshot());
+    if (snapshots.size() > RETAINED_SNAPSHOTS) {
+      snapshots.removeFirst().release();
+    }
+  }
+
+  private long createKey(int row) {
+    return ((long) (row / (rowCount / MEMBER_COUNT)) << Integer.SIZE)
+        | (row % (rowCount / MEMBER_COUNT));
+  }
+
+  private void createAccounts() {
+    for (int row = 0; row < rowCount; row++) {
+      state.replaceValue(
+          ACCOUNTS, LongCodec.encodeKey(createKey(row)), LongCodec.encodeValue(1 << 30));
+    }
+    endBlock();
+  }
+
+  private void executeTransfers() {
+    long[] keys = new long[2 * RUN_LENGTH];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = createKey(random.nextInt(rowCount));
+      state.addPrefetch(ACCOUNTS, keys[index]);
+    }
+    state.loadPrefetches();
+    for (int index = 0; index < keys.length; index += 2) {
+      state.tryMoveAmount(ACCOUNTS, keys[index], keys[index + 1], 1);
+    }
+  }
+
+  private void insertRows() {
+    byte[] key = new byte[ALIASES.keyBytes()];
+    for (int index = 0; index < RUN_LENGTH; index++) {
+      random.nextBytes(key);
+      state.replaceValue(ALIASES, key, new byte[Long.BYTES]);
+    }
+  }
+
+  private static void measureTask(String name, long operationCount, Runnable task) {
+    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    long startNs = System.nanoTime();
+    long threadStartNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    long processStartNs = system.getProcessCpuTime();
+    task.run();
+    System.out.printf(
+        "%s: %d ns elapsed, %d on this thread, %d on all; %d MB outside the heap%n",
+        name,
+        (System.nanoTime() - startNs) / operationCount,
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - threadStartNs)
+            / operationCount,
+        (system.getProcessCpuTime() - processStartNs) / operationCount,
+        ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                .sum()
+            / 1_000_000);
   }
 }

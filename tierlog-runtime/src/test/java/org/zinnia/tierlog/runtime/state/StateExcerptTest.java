@@ -8,19 +8,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.ChunkList;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
+@ParameterizedClass
+@ValueSource(ints = {ProtocolVersion.APPLICATIONS, ProtocolVersion.ROW_TREES})
 class StateExcerptTest {
   private static final Table EARLIER = new Table(1, "earlier", 5);
   private static final Table SELECTED = new Table(3, "selected", 5);
   private static final Table LATER = new Table(5, "later", 5);
   private static final int VALUE_BYTES = 1000;
+
+  @Parameter int protocolVersion;
 
   /** Gives each row a page of its own. */
   private static byte[] createKey(int number) {
@@ -28,8 +36,8 @@ class StateExcerptTest {
   }
 
   /** The keys are the even numbers, so every gap between two chunks has an absent key. */
-  private static StateSnapshot createState(int earlierCount, int selectedCount, int laterCount) {
-    MerkleState state = new MerkleState(StateSnapshot.EMPTY);
+  private StateSnapshot createState(int earlierCount, int selectedCount, int laterCount) {
+    MerkleState state = StateSnapshot.EMPTY.openState(protocolVersion);
     Map.of(EARLIER, earlierCount, SELECTED, selectedCount, LATER, laterCount)
         .forEach(
             (table, count) -> {

@@ -2,6 +2,8 @@ package org.zinnia.tierlog.server.api;
 
 import io.grpc.Status;
 import io.grpc.StatusException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -94,6 +96,7 @@ final class ReadScheduler implements AutoCloseable {
               failureListener.accept(Status.INTERNAL.withDescription(e.toString()));
             } finally {
               scope.finishTurn(0);
+              scope.retainedStates.forEach(CertifiedState::release);
             }
           });
     } catch (RejectedExecutionException _) {
@@ -110,6 +113,7 @@ final class ReadScheduler implements AutoCloseable {
   /** The blocking operations of one task. All its waits for progress share one deadline. */
   final class Scope {
     private final MemberQuota caller;
+    private final List<CertifiedState> retainedStates = new ArrayList<>();
     private long deadlineNs;
     private @Nullable CompletableFuture<EgressScheduler.Turn> turn;
 
@@ -185,18 +189,25 @@ final class ReadScheduler implements AutoCloseable {
 
     /**
      * Returns the latest certified state, once it and its checkpoint have reached these log sizes.
+     * Its rows stay readable until the task ends.
      */
     CertifiedState awaitState(long minExecutedIndex, long minIndex)
         throws InterruptedException, StatusException {
-      return awaitProgress(
-          states,
-          state ->
-              state.summary().logSize() >= minExecutedIndex
-                  && covers(state.certificate(), 0, minIndex),
-          "a certified state with log size >= "
-              + minExecutedIndex
-              + " under a checkpoint with log size >= "
-              + minIndex);
+      CertifiedState latest;
+      do {
+        latest =
+            awaitProgress(
+                states,
+                state ->
+                    state.summary().logSize() >= minExecutedIndex
+                        && covers(state.certificate(), 0, minIndex),
+                "a certified state with log size >= "
+                    + minExecutedIndex
+                    + " under a checkpoint with log size >= "
+                    + minIndex);
+      } while (!latest.tryRetain());
+      retainedStates.add(latest);
+      return latest;
     }
 
     /** Returns once the certified state includes the block at {@code minHeight}. */

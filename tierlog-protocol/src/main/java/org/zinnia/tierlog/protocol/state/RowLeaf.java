@@ -1,0 +1,102 @@
+package org.zinnia.tierlog.protocol.state;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.zinnia.tierlog.application.State;
+import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+
+/**
+ * The encoding of a leaf of a {@link TreeProof}. The prefix is the longest run of bytes that starts
+ * every key.
+ *
+ * <pre>
+ * row count (2) | value length, or -1 if they differ (2) | prefix length (1) | prefix |
+ * for each row, in key order: rest of its key | if the lengths differ, value length (2) | value
+ * </pre>
+ */
+public final class RowLeaf {
+  /** Several rows form a leaf if their whole keys and values have at most this size. */
+  public static final int MAX_ROW_BYTES = 1024;
+
+  public static final int WIDTH_OFFSET = Short.BYTES;
+  public static final int PREFIX_LENGTH_OFFSET = WIDTH_OFFSET + Short.BYTES;
+  public static final int PREFIX_OFFSET = PREFIX_LENGTH_OFFSET + 1;
+  public static final int VARIABLE_WIDTH = -1;
+  public static final int MAX_BYTES = PREFIX_OFFSET + Table.MAX_KEY_BYTES + State.MAX_VALUE_BYTES;
+
+  /** A row that shares its arrays, which nobody may modify. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Entry(byte[] key, byte[] value) {}
+
+  private RowLeaf() {}
+
+  /** Returns whether {@code entries} form one leaf. */
+  public static boolean isLeaf(List<Entry> entries) {
+    int byteCount = 0;
+    for (int index = 0; index < entries.size() && byteCount <= MAX_ROW_BYTES; index++) {
+      byteCount += entries.get(index).key.length + entries.get(index).value.length;
+    }
+    return byteCount <= MAX_ROW_BYTES || entries.size() == 1;
+  }
+
+  /** Requires {@code entries} in key order that form one leaf. */
+  public static byte[] encodeEntries(List<Entry> entries) {
+    byte[] firstKey = entries.getFirst().key;
+    int mismatch = Arrays.mismatch(firstKey, entries.getLast().key);
+    int prefixLength = mismatch < 0 ? firstKey.length : mismatch;
+    int suffixLength = firstKey.length - prefixLength;
+    int width = entries.getFirst().value.length;
+    int rowBytes = 0;
+    for (Entry entry : entries) {
+      width = entry.value.length == width ? width : VARIABLE_WIDTH;
+      rowBytes += suffixLength + entry.value.length;
+    }
+    rowBytes += width == VARIABLE_WIDTH ? entries.size() * Short.BYTES : 0;
+    ByteBuffer buffer = ByteBuffer.allocate(PREFIX_OFFSET + prefixLength + rowBytes);
+    buffer.putShort((short) entries.size()).putShort((short) width).put((byte) prefixLength);
+    buffer.put(firstKey, 0, prefixLength);
+    for (Entry entry : entries) {
+      buffer.put(entry.key, prefixLength, suffixLength);
+      if (width == VARIABLE_WIDTH) {
+        buffer.putShort((short) entry.value.length);
+      }
+      buffer.put(entry.value);
+    }
+    return buffer.array();
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code encoding} is malformed. */
+  public static List<Entry> decodeEntries(Bytes encoding, int keyBytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(encoding.toArray());
+    checkRemaining(buffer, PREFIX_OFFSET);
+    int rowCount = buffer.getShort();
+    int width = buffer.getShort();
+    int prefixLength = buffer.get();
+    Checks.checkRange("row count of a leaf", rowCount, 1, MAX_ROW_BYTES / keyBytes);
+    Checks.checkRange("prefix length", prefixLength, 0, keyBytes);
+    byte[] prefix = new byte[keyBytes];
+    checkRemaining(buffer, prefixLength).get(prefix, 0, prefixLength);
+    List<Entry> entries = new ArrayList<>(rowCount + 1);
+    while (entries.size() < rowCount) {
+      byte[] key = prefix.clone();
+      checkRemaining(buffer, keyBytes - prefixLength)
+          .get(key, prefixLength, keyBytes - prefixLength);
+      int length = width == VARIABLE_WIDTH ? checkRemaining(buffer, Short.BYTES).getShort() : width;
+      checkRemaining(buffer, length);
+      byte[] value = new byte[length];
+      buffer.get(value);
+      entries.add(new Entry(key, value));
+    }
+    Checks.checkRange("bytes after the rows of a leaf", buffer.remaining(), 0, 0);
+    return entries;
+  }
+
+  private static ByteBuffer checkRemaining(ByteBuffer buffer, int length) {
+    Checks.checkRange("length of a leaf's field", length, 0, buffer.remaining());
+    return buffer;
+  }
+}

@@ -1,0 +1,286 @@
+package org.zinnia.tierlog.runtime.state;
+
+import static org.zinnia.tierlog.runtime.state.NodeMemory.CONTENT_OFFSET;
+import static org.zinnia.tierlog.runtime.state.NodeMemory.NONE;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.zinnia.tierlog.protocol.state.KeyDigits;
+import org.zinnia.tierlog.protocol.state.RowLeaf;
+import org.zinnia.tierlog.protocol.state.RowLeaf.Entry;
+import org.zinnia.tierlog.protocol.state.TreeProof;
+
+/**
+ * Changes one table's tree at a cursor, and keeps the shape that {@link TreeProof} defines. The
+ * first change of a node after a snapshot copies it and its path. A change that keeps a leaf's
+ * prefix and width moves its bytes; any other one rebuilds it from its rows.
+ *
+ * <p>Every change requires a {@link TreeCursor#seekRow} from {@link #root} just before it.
+ */
+final class TreeEditor {
+  private static final Comparator<Entry> KEY_ORDER =
+      (first, second) -> Arrays.compareUnsigned(first.key(), second.key());
+
+  private final NodeMemory nodes;
+  final int tableId;
+  final int keyBytes;
+  int root = NONE;
+
+  TreeEditor(NodeMemory nodes, int tableId, int keyBytes) {
+    this.nodes = nodes;
+    this.keyBytes = keyBytes;
+    this.tableId = tableId;
+  }
+
+  void makeLeafMutable(TreeCursor cursor) {
+    if (!nodes.isMutable(cursor.leaf)) {
+      replaceLeaf(cursor, nodes.copyNode(nodes, cursor.leaf));
+    }
+  }
+
+  void replaceValue(TreeCursor cursor, byte[] value) {
+    if (value.length == cursor.valueLength) {
+      makeLeafMutable(cursor);
+      cursor.writeBytes(cursor.valuePosition, value, 0, value.length);
+      return;
+    }
+    List<Entry> entries = listOtherEntries(cursor);
+    entries.add(new Entry(Arrays.copyOf(cursor.key, keyBytes), value));
+    rebuildLeaf(cursor, entries);
+    mergeLeaves(cursor);
+  }
+
+  void insertRow(TreeCursor cursor, byte[] value) {
+    boolean isVariable = cursor.width == RowLeaf.VARIABLE_WIDTH;
+    if (cursor.leaf == NONE
+        || !cursor.hasPrefix
+        || !(isVariable || cursor.width == value.length)
+        || cursor.computeRowBytes() + keyBytes + value.length > RowLeaf.MAX_ROW_BYTES
+        || !matchesPath(cursor)) {
+      insertEntries(cursor, List.of(new Entry(Arrays.copyOf(cursor.key, keyBytes), value)));
+      return;
+    }
+    int suffixLength = keyBytes - cursor.prefixLength;
+    int valueOffset = suffixLength + (isVariable ? Short.BYTES : 0);
+    resizeRow(cursor, 0, valueOffset + value.length);
+    cursor.writeShort(0, cursor.rowCount + 1);
+    cursor.writeBytes(cursor.rowPosition, cursor.key, cursor.prefixLength, suffixLength);
+    if (isVariable) {
+      cursor.writeShort(cursor.rowPosition + suffixLength, value.length);
+    }
+    cursor.writeBytes(cursor.rowPosition + valueOffset, value, 0, value.length);
+  }
+
+  /** Returns whether a key with the leaf's prefix also has that of the leaf's parent. */
+  private boolean matchesPath(TreeCursor cursor) {
+    if (cursor.pathLength == 0) {
+      return true;
+    }
+    int parent = cursor.path[cursor.pathLength - 1];
+    int depth = nodes.getDepth(parent);
+    return depth <= cursor.prefixLength * KeyDigits.PER_BYTE
+        || KeyDigits.countCommonDigits(nodes.readPrefix(parent), cursor.key, depth) == depth;
+  }
+
+  /**
+   * Inserts {@code entries}, which are in key order from the cursor's key on. No row of the tree
+   * may start with all the digits that they share.
+   */
+  void insertEntries(TreeCursor cursor, List<Entry> entries) {
+    for (int level = 0; level < cursor.pathLength; level++) {
+      int sibling = cursor.path[level];
+      byte[] prefix = nodes.readPrefix(sibling);
+      int depth = KeyDigits.countCommonDigits(prefix, cursor.key, nodes.getDepth(sibling));
+      if (depth < nodes.getDepth(sibling)) {
+        int branch = nodes.createBranch(depth, prefix);
+        nodes.setChild(branch, KeyDigits.getDigit(prefix, depth), sibling);
+        nodes.setChild(branch, KeyDigits.getDigit(cursor.key, depth), buildSubtree(entries));
+        linkNode(cursor, level, branch);
+        return;
+      }
+    }
+    if (cursor.leaf == NONE) {
+      linkNode(cursor, cursor.pathLength, buildSubtree(entries));
+    } else {
+      List<Entry> merged = listEntries(cursor.leaf);
+      merged.addAll(entries);
+      rebuildLeaf(cursor, merged);
+    }
+  }
+
+  void removeRow(TreeCursor cursor) {
+    if (cursor.rowCount == 1) {
+      removeLeaf(cursor);
+    } else if (keepsHeaderAfterRemoval(cursor)) {
+      resizeRow(cursor, cursor.valuePosition + cursor.valueLength - cursor.rowPosition, 0);
+      cursor.writeShort(0, cursor.rowCount - 1);
+    } else {
+      rebuildLeaf(cursor, listOtherEntries(cursor));
+    }
+    mergeLeaves(cursor);
+  }
+
+  private boolean keepsHeaderAfterRemoval(TreeCursor cursor) {
+    if (cursor.width == RowLeaf.VARIABLE_WIDTH) {
+      return false;
+    }
+    int rowLength = keyBytes - cursor.prefixLength + cursor.width;
+    int firstPosition = cursor.getFirstRowPosition();
+    int lastPosition = firstPosition + (cursor.rowCount - 1) * rowLength;
+    return cursor.readByte(firstPosition + (cursor.rowPosition == firstPosition ? rowLength : 0))
+        != cursor.readByte(lastPosition - (cursor.rowPosition == lastPosition ? rowLength : 0));
+  }
+
+  /** Also removes a parent that is left with one child. */
+  private void removeLeaf(TreeCursor cursor) {
+    nodes.discardNode(cursor.leaf);
+    linkNode(cursor, cursor.pathLength, NONE);
+    if (cursor.pathLength == 0) {
+      return;
+    }
+    int parent = cursor.path[cursor.pathLength - 1];
+    int onlyChild = NONE;
+    for (int digit = 0; digit < KeyDigits.RADIX; digit++) {
+      int child = nodes.getChild(parent, digit);
+      if (child != NONE && onlyChild != NONE) {
+        return;
+      }
+      onlyChild = child == NONE ? onlyChild : child;
+    }
+    nodes.discardNode(parent);
+    linkNode(cursor, --cursor.pathLength, onlyChild);
+  }
+
+  /** Replaces each branch of the path whose rows now fit in one leaf. */
+  private void mergeLeaves(TreeCursor cursor) {
+    while (cursor.pathLength > 0 && fitsInLeaf(cursor, cursor.path[cursor.pathLength - 1])) {
+      int branch = cursor.path[--cursor.pathLength];
+      List<Entry> entries = new ArrayList<>();
+      for (int digit = 0; digit < KeyDigits.RADIX; digit++) {
+        int child = nodes.getChild(branch, digit);
+        if (child != NONE) {
+          entries.addAll(listEntries(child));
+          nodes.discardNode(child);
+        }
+      }
+      nodes.discardNode(branch);
+      linkNode(cursor, cursor.pathLength, buildSubtree(entries));
+    }
+  }
+
+  private boolean fitsInLeaf(TreeCursor cursor, int branch) {
+    int byteCount = 0;
+    for (int digit = 0; digit < KeyDigits.RADIX && byteCount <= RowLeaf.MAX_ROW_BYTES; digit++) {
+      int child = nodes.getChild(branch, digit);
+      if (NodeMemory.isBranch(child)) {
+        return false;
+      }
+      if (child != NONE) {
+        cursor.openLeaf(child);
+        byteCount += cursor.computeRowBytes();
+      }
+    }
+    return byteCount <= RowLeaf.MAX_ROW_BYTES;
+  }
+
+  /** Changes the length of the range at the cursor's row, in a mutable leaf. */
+  private void resizeRow(TreeCursor cursor, int oldLength, int newLength) {
+    int leaf = cursor.leaf;
+    int leafLength = nodes.getLeafLength(leaf);
+    int newLeafLength = leafLength + newLength - oldLength;
+    boolean isInPlace =
+        nodes.isMutable(leaf)
+            && NodeMemory.countLeafLines(leafLength) == NodeMemory.countLeafLines(newLeafLength);
+    int target = isInPlace ? leaf : nodes.allocateLeaf(newLeafLength);
+    int position = cursor.rowPosition;
+    copyRange(
+        leaf,
+        position + oldLength,
+        target,
+        position + newLength,
+        leafLength - position - oldLength);
+    if (isInPlace) {
+      nodes.setLeafLength(leaf, newLeafLength);
+    } else {
+      copyRange(leaf, 0, target, 0, position);
+      replaceLeaf(cursor, target);
+    }
+  }
+
+  private void copyRange(
+      int source, int sourcePosition, int target, int targetPosition, int length) {
+    MemorySegment.copy(
+        nodes.getSegment(source),
+        LineAllocator.getOffset(source) + CONTENT_OFFSET + sourcePosition,
+        nodes.getSegment(target),
+        LineAllocator.getOffset(target) + CONTENT_OFFSET + targetPosition,
+        length);
+  }
+
+  private List<Entry> listEntries(int leaf) {
+    return RowLeaf.decodeEntries(nodes.readLeaf(leaf), keyBytes);
+  }
+
+  private List<Entry> listOtherEntries(TreeCursor cursor) {
+    List<Entry> entries = listEntries(cursor.leaf);
+    entries.removeIf(entry -> Arrays.equals(entry.key(), 0, keyBytes, cursor.key, 0, keyBytes));
+    return entries;
+  }
+
+  private void rebuildLeaf(TreeCursor cursor, List<Entry> entries) {
+    entries.sort(KEY_ORDER);
+    nodes.discardNode(cursor.leaf);
+    linkNode(cursor, cursor.pathLength, buildSubtree(entries));
+  }
+
+  /** Requires at least one entry, and key order. */
+  private int buildSubtree(List<Entry> entries) {
+    if (RowLeaf.isLeaf(entries)) {
+      return nodes.createLeaf(RowLeaf.encodeEntries(entries));
+    }
+    byte[] firstKey = entries.getFirst().key();
+    int depth =
+        KeyDigits.countCommonDigits(
+            firstKey, entries.getLast().key(), keyBytes * KeyDigits.PER_BYTE);
+    int branch = nodes.createBranch(depth, firstKey);
+    int start = 0;
+    while (start < entries.size()) {
+      int digit = KeyDigits.getDigit(entries.get(start).key(), depth);
+      int end = start + 1;
+      while (end < entries.size() && KeyDigits.getDigit(entries.get(end).key(), depth) == digit) {
+        end++;
+      }
+      nodes.setChild(branch, digit, buildSubtree(entries.subList(start, end)));
+      start = end;
+    }
+    return branch;
+  }
+
+  private void replaceLeaf(TreeCursor cursor, int leaf) {
+    nodes.discardNode(cursor.leaf);
+    cursor.setLeaf(leaf);
+    linkNode(cursor, cursor.pathLength, leaf);
+  }
+
+  /** Puts {@code node} at {@code level} of the cursor's path, and makes the path above mutable. */
+  private void linkNode(TreeCursor cursor, int level, int node) {
+    int child = node;
+    for (int parentLevel = level - 1; parentLevel >= 0; parentLevel--) {
+      int parent = cursor.path[parentLevel];
+      int digit = KeyDigits.getDigit(cursor.key, nodes.getDepth(parent));
+      if (nodes.isMutable(parent)) {
+        nodes.setChild(parent, digit, child);
+        return;
+      }
+      int copy = nodes.copyNode(nodes, parent);
+      nodes.discardNode(parent);
+      nodes.setChild(copy, digit, child);
+      cursor.path[parentLevel] = copy;
+      child = copy;
+    }
+    root = child;
+  }
+}
