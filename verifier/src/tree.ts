@@ -24,10 +24,11 @@ export function readTreeProof(decoder: Decoder) {
   });
   const parts = tables.flatMap(({ header, tree }) => [header, tree.hash]);
   return {
-    root:
-      tables.length === 0 ? Buffer.alloc(32) : computeSha256(ROW_TABLES, Buffer.concat(parts)),
+    root: tables.length === 0 ? Buffer.alloc(32) : computeSha256(ROW_TABLES, Buffer.concat(parts)),
     findValue: (tableId: number, key: Buffer) =>
-      tables.find(({ header }) => header.equals(Buffer.of(tableId, key.length)))?.tree.findValue(key),
+      tables
+        .find(({ header }) => header.equals(Buffer.of(tableId, key.length)))
+        ?.tree.findValue(key),
   };
 }
 

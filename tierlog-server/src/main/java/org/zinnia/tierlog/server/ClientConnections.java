@@ -7,7 +7,7 @@ import org.zinnia.tierlog.server.runtime.RateLimitedLog;
 final class ClientConnections extends InboundConnections {
   private static final int MAX_CONNECTIONS = 4096;
 
-  /** {@link JvmSizing} allows as much native memory as heap, and at least twice this minimum. */
+  /** {@link JvmSizing} allows at least as much native memory as heap, and twice this minimum. */
   private static final long MAX_BUFFER_BYTES =
       Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 

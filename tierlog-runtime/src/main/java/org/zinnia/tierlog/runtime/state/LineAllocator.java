@@ -2,15 +2,16 @@ package org.zinnia.tierlog.runtime.state;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Allocates runs of cache lines outside the heap. An address is a slab's index and a line in it,
- * and is never 0. A bitmap marks the used lines, so adjacent free runs join by themselves, and a
- * sweep fills the holes of one slab in order. The slabs are freed with this object.
+ * Allocates runs of cache lines outside the heap. A handle is a slab's index and a line in it, and
+ * is never 0. A bitmap marks the used lines, so adjacent free runs join by themselves, and a sweep
+ * fills the holes of one slab in order. The slabs are freed with this object.
  *
  * <p>One thread allocates and frees. Any thread may read the lines that it has published.
  */
@@ -28,14 +29,16 @@ final class LineAllocator {
   private static final class Slab {
     final int index;
     final int lineCount;
+    final MemorySegment segment;
     final BitSet usedLines;
     int freedSinceSweep;
 
-    Slab(int index, int lineCount) {
+    Slab(int index, int lineCount, Arena arena) {
+      this.segment = arena.allocate((long) lineCount * LINE_BYTES, LINE_BYTES);
       this.index = index;
       this.lineCount = lineCount;
       this.usedLines = new BitSet(lineCount);
-      // The first line keeps address 0 unused. The last ends every hole, and pads reads of a word.
+      // The first line keeps handle 0 unused. The last ends every hole, and pads reads of a word.
       usedLines.set(0);
       usedLines.set(lineCount - 1);
     }
@@ -49,7 +52,10 @@ final class LineAllocator {
     private int holeStart;
     private int holeEnd;
 
-    /** Returns the address of {@code lineCount} lines with any content. */
+    /** The free lines of the current slab are in the CPU's cache up to here. */
+    private int loadedEnd;
+
+    /** Returns the handle of {@code lineCount} lines with any content. */
     int allocateLines(int lineCount) {
       Slab slab = current;
       while (slab == null || holeEnd - holeStart < lineCount) {
@@ -57,15 +63,39 @@ final class LineAllocator {
         if (slab == null || holeStart >= slab.lineCount) {
           slab = selectSlab();
           current = slab;
+          loadedEnd = 0;
           holeStart = slab.usedLines.nextClearBit(0);
         }
         holeEnd = holeStart >= slab.lineCount ? holeStart : slab.usedLines.nextSetBit(holeStart);
       }
-      int address = (slab.index << LINE_BITS) | holeStart;
+      int handle = (slab.index << LINE_BITS) | holeStart;
+      if (holeStart + lineCount > loadedEnd) {
+        loadFreeLines(slab);
+      }
       slab.usedLines.set(holeStart, holeStart + lineCount);
       holeStart += lineCount;
       usedLineCount += lineCount;
-      return address;
+      return handle;
+    }
+
+    /** Stores wait for their lines almost one by one, whereas these loads overlap. */
+    private void loadFreeLines(Slab slab) {
+      int count = 0;
+      loadedEnd = holeStart;
+      while (count < loadQueue.length
+          && (loadedEnd = slab.usedLines.nextClearBit(loadedEnd)) < slab.lineCount) {
+        int end =
+            Math.min(slab.usedLines.nextSetBit(loadedEnd), loadedEnd + loadQueue.length - count);
+        while (loadedEnd < end) {
+          loadQueue[count++] = loadedEnd++;
+        }
+      }
+      long address = slabAddresses[slab.index];
+      int sum = 0;
+      for (int index = 0; index < count; index++) {
+        sum += NativeMemory.readByte(address + (long) loadQueue[index] * LINE_BYTES);
+      }
+      loadQueue[0] = sum;
     }
 
     private Slab selectSlab() {
@@ -89,8 +119,9 @@ final class LineAllocator {
   }
 
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment[] segments = new MemorySegment[MAX_SLABS];
+  private final long[] slabAddresses = new long[MAX_SLABS];
   private final List<Slab> slabs = new ArrayList<>();
+  private final int[] loadQueue = new int[128];
   private long usedLineCount;
 
   Pool createPool() {
@@ -101,26 +132,32 @@ final class LineAllocator {
     if (slabs.size() == MAX_SLABS) {
       throw new OutOfMemoryError("the state has reached its limit of " + MAX_SLABS + " slabs");
     }
-    segments[slabs.size()] = arena.allocate((long) lineCount * LINE_BYTES, LINE_BYTES);
-    slabs.add(new Slab(slabs.size(), lineCount));
+    slabs.add(new Slab(slabs.size(), lineCount, arena));
+    slabAddresses[slabs.size() - 1] = slabs.getLast().segment.address();
     return slabs.getLast();
   }
 
-  /** This and the following methods ignore the sign bit of {@code address}. */
-  void freeLines(int address, int lineCount) {
-    Slab slab = slabs.get((address >>> LINE_BITS) & (MAX_SLABS - 1));
-    int line = address & (MAX_SLAB_LINES - 1);
+  /** This and the following methods ignore the sign bit of {@code handle}. */
+  void freeLines(int handle, int lineCount) {
+    Slab slab = slabs.get((handle >>> LINE_BITS) & (MAX_SLABS - 1));
+    int line = handle & (MAX_SLAB_LINES - 1);
     slab.usedLines.clear(line, line + lineCount);
     slab.freedSinceSweep += lineCount;
     usedLineCount -= lineCount;
   }
 
-  MemorySegment getSegment(int address) {
-    return segments[(address >>> LINE_BITS) & (MAX_SLABS - 1)];
+  /** The result is valid while this allocator is reachable. */
+  long getAddress(int handle) {
+    return slabAddresses[(handle >>> LINE_BITS) & (MAX_SLABS - 1)]
+        + (long) (handle & (MAX_SLAB_LINES - 1)) * LINE_BYTES;
   }
 
-  static long getOffset(int address) {
-    return (long) (address & (MAX_SLAB_LINES - 1)) * LINE_BYTES;
+  ByteBuffer viewBytes(int handle, int offset, int length) {
+    MemorySegment segment = slabs.get((handle >>> LINE_BITS) & (MAX_SLABS - 1)).segment;
+    return segment
+        .asSlice(getAddress(handle) - segment.address() + offset, length)
+        .asReadOnly()
+        .asByteBuffer();
   }
 
   long getUsedBytes() {

@@ -1,10 +1,5 @@
 package org.zinnia.tierlog.runtime.state;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static org.zinnia.tierlog.runtime.state.LineAllocator.getOffset;
-
-import java.lang.foreign.MemorySegment;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.state.KeyDigits;
@@ -12,7 +7,7 @@ import org.zinnia.tierlog.protocol.state.ProofNode;
 import org.zinnia.tierlog.protocol.state.RowLeaf;
 
 /**
- * The nodes of a {@link TreeState} and of its snapshots. A node is the address of its lines:
+ * The nodes of a {@link TreeState} and of its snapshots. A node is the handle of its lines:
  * positive for a branch, negative for a leaf, and {@link #NONE} for no node.
  *
  * <pre>
@@ -43,6 +38,7 @@ final class NodeMemory {
   private final RetainedVersions versions = new RetainedVersions(allocator);
   private int openVersion;
   private long changedLineCount;
+  private long generation;
 
   LineAllocator getAllocator() {
     return allocator;
@@ -50,6 +46,11 @@ final class NodeMemory {
 
   int getOpenVersion() {
     return openVersion;
+  }
+
+  /** Returns a number that changes whenever a mutable node is freed or becomes immutable. */
+  long getGeneration() {
+    return generation;
   }
 
   /** Returns the size of the nodes that the open version has created. */
@@ -61,10 +62,11 @@ final class NodeMemory {
   void sealVersion(TreeSnapshot snapshot) {
     versions.addVersion(openVersion++, snapshot);
     changedLineCount = 0;
+    generation++;
   }
 
-  MemorySegment getSegment(int node) {
-    return allocator.getSegment(node);
+  long getAddress(int node) {
+    return allocator.getAddress(node);
   }
 
   static boolean isBranch(int node) {
@@ -76,21 +78,19 @@ final class NodeMemory {
   }
 
   private int readInt(int node, int fieldOffset) {
-    return allocator.getSegment(node).get(JAVA_INT_UNALIGNED, getOffset(node) + fieldOffset);
+    return NativeMemory.readInt(allocator.getAddress(node) + fieldOffset);
   }
 
   private void writeInt(int node, int fieldOffset, int value) {
-    allocator.getSegment(node).set(JAVA_INT_UNALIGNED, getOffset(node) + fieldOffset, value);
+    NativeMemory.writeInt(allocator.getAddress(node) + fieldOffset, value);
   }
 
   void readBytes(int node, int fieldOffset, byte[] target, int targetOffset, int length) {
-    MemorySegment.copy(
-        getSegment(node), JAVA_BYTE, getOffset(node) + fieldOffset, target, targetOffset, length);
+    NativeMemory.readBytes(getAddress(node) + fieldOffset, target, targetOffset, length);
   }
 
   void writeBytes(int node, int fieldOffset, byte[] source, int sourceOffset, int length) {
-    MemorySegment.copy(
-        source, sourceOffset, getSegment(node), JAVA_BYTE, getOffset(node) + fieldOffset, length);
+    NativeMemory.writeBytes(getAddress(node) + fieldOffset, source, sourceOffset, length);
   }
 
   int getVersion(int node) {
@@ -156,7 +156,7 @@ final class NodeMemory {
       mask |= getChild(branch, digit) == NONE ? 0 : 1 << digit;
     }
     target[1] = (byte) depth;
-    readBytes(branch, PREFIX_OFFSET, target, 2, prefixLength);
+    NativeMemory.readWords(getAddress(branch) + PREFIX_OFFSET, target, 2, (prefixLength + 7) >> 3);
     target[2 + prefixLength] = (byte) mask;
     return 3 + prefixLength;
   }
@@ -168,6 +168,17 @@ final class NodeMemory {
   /** Requires that the leaf keeps its {@link #countLeafLines}. */
   void setLeafLength(int leaf, int length) {
     writeInt(leaf, SIZE_OFFSET, (length + LEAF_HEADER_BYTES) << Byte.SIZE);
+  }
+
+  /** Reads a byte of each further line of {@code leaf}. The caller must store the result. */
+  int loadLeaf(int leaf) {
+    long address = getAddress(leaf);
+    long endAddress = address + CONTENT_OFFSET + getLeafLength(leaf);
+    int sum = 0;
+    while ((address += LineAllocator.LINE_BYTES) < endAddress) {
+      sum += NativeMemory.readByte(address);
+    }
+    return sum;
   }
 
   Bytes readLeaf(int leaf) {
@@ -223,12 +234,13 @@ final class NodeMemory {
   int copyNode(NodeMemory source, int node) {
     int lineCount = source.countLines(node);
     int copy = allocateNode(isLeaf(node), lineCount);
-    MemorySegment.copy(
-        source.getSegment(node),
-        getOffset(node),
-        getSegment(copy),
-        getOffset(copy),
-        (long) lineCount * LineAllocator.LINE_BYTES);
+    if (lineCount == 1) {
+      NativeMemory.copyWords(
+          source.getAddress(node), getAddress(copy), LineAllocator.LINE_BYTES / Long.BYTES);
+    } else {
+      NativeMemory.copyBytes(
+          source.getAddress(node), getAddress(copy), lineCount * LineAllocator.LINE_BYTES);
+    }
     writeInt(copy, VERSION_OFFSET, openVersion);
     return copy;
   }
@@ -244,7 +256,10 @@ final class NodeMemory {
   void discardNode(int node) {
     int version = getVersion(node);
     int lineCount = countLines(node);
-    changedLineCount -= version == openVersion ? lineCount : 0;
+    if (version == openVersion) {
+      changedLineCount -= lineCount;
+      generation++;
+    }
     versions.discardNode(node, version, lineCount);
   }
 }

@@ -16,7 +16,7 @@ import org.zinnia.tierlog.protocol.state.TreeProof;
  * whole subtrees of at most {@link #MAX_SUBTREE_BYTES} each. Immutable.
  */
 final class TreeChunks {
-  private static final int MAX_SUBTREE_BYTES = StateProof.TARGET_BYTES / 2;
+  private static final int MAX_SUBTREE_BYTES = StateProof.TARGET_BYTES / 16;
 
   /** A node whose leaves are in these chunks. It has no children here if it is such a subtree. */
   private record Outline(

@@ -1,15 +1,8 @@
 package org.zinnia.tierlog.runtime.state;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static org.zinnia.tierlog.runtime.state.NodeMemory.CONTENT_OFFSET;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import org.zinnia.tierlog.application.LongCodec;
@@ -23,20 +16,12 @@ import org.zinnia.tierlog.protocol.state.RowLeaf;
  * the leaf's {@link RowLeaf} encoding. Confined to one thread.
  */
 final class TreeCursor {
-  private static final ValueLayout.OfShort SHORT =
-      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final ValueLayout.OfInt INT = JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final ValueLayout.OfLong LONG =
-      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
-  private static final VarHandle KEY_WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-
   private final NodeMemory nodes;
 
-  /** Padded, so that it can be compared a word at a time. */
-  final byte[] key = new byte[Table.MAX_KEY_BYTES + Long.BYTES];
+  /** The key in big-endian words, and one of padding. */
+  private final long[] keyWords = new long[Table.MAX_KEY_BYTES / Long.BYTES + 1];
 
-  int keyBytes;
+  private int keyBytes;
 
   /** The branches from the root on. The descent compares none of their prefixes. */
   final int[] path = new int[Table.MAX_KEY_BYTES * KeyDigits.PER_BYTE];
@@ -46,8 +31,7 @@ final class TreeCursor {
   /** The following fields are valid unless this is {@link NodeMemory#NONE}. */
   int leaf;
 
-  private MemorySegment segment = MemorySegment.NULL;
-  private long leafOffset;
+  private long leafAddress;
   int rowCount;
   int width;
   int prefixLength;
@@ -67,13 +51,37 @@ final class TreeCursor {
   }
 
   void setKey(byte[] source) {
-    System.arraycopy(source, 0, key, 0, source.length);
+    long word = 0;
+    for (int index = 0; index < source.length; index++) {
+      word = (word << Byte.SIZE) | Byte.toUnsignedInt(source[index]);
+      keyWords[index / Long.BYTES] = word << (Byte.SIZE * (Long.BYTES - 1 - index));
+    }
     keyBytes = source.length;
   }
 
   void setKey(long source) {
-    KEY_WORD.set(key, 0, source);
+    keyWords[0] = source;
     keyBytes = Long.BYTES;
+  }
+
+  byte[] copyKey() {
+    byte[] key = new byte[keyBytes];
+    for (int index = 0; index < keyBytes; index++) {
+      key[index] = (byte) (readKeyWord(index) >>> (Long.SIZE - Byte.SIZE));
+    }
+    return key;
+  }
+
+  /** Returns the key's 8 bytes from {@code offset} on. Those after its end are undefined. */
+  private long readKeyWord(int offset) {
+    int index = offset >> 3;
+    int shift = Byte.SIZE * (offset & 7);
+    return (keyWords[index] << shift) | (keyWords[index + 1] >>> 1 >>> (Long.SIZE - 1 - shift));
+  }
+
+  /** A shift uses only the low 6 bits of its distance. */
+  int getDigit(int depth) {
+    return (int) (keyWords[depth >> 5] >>> (Long.SIZE - 2 - 2 * depth)) & (KeyDigits.RADIX - 1);
   }
 
   /** Returns whether the tree of {@code root} has the key. */
@@ -82,11 +90,10 @@ final class TreeCursor {
     int level = 0;
     while (NodeMemory.isBranch(node)) {
       path[level++] = node;
-      MemorySegment branchSegment = nodes.getSegment(node);
-      long offset = LineAllocator.getOffset(node);
-      int depth = branchSegment.get(JAVA_INT_UNALIGNED, offset + NodeMemory.SIZE_OFFSET) & 0xFF;
-      long childOffset = CONTENT_OFFSET + (long) Integer.BYTES * KeyDigits.getDigit(key, depth);
-      node = branchSegment.get(JAVA_INT_UNALIGNED, offset + childOffset);
+      long address = nodes.getAddress(node);
+      int depth = NativeMemory.readInt(address + NodeMemory.SIZE_OFFSET) & 0xFF;
+      node =
+          NativeMemory.readInt(address + CONTENT_OFFSET + (long) Integer.BYTES * getDigit(depth));
     }
     pathLength = level;
     leaf = node;
@@ -96,14 +103,13 @@ final class TreeCursor {
   /** Moves to a leaf that replaces the current one. The positions stay. */
   void setLeaf(int node) {
     leaf = node;
-    segment = nodes.getSegment(node);
-    leafOffset = LineAllocator.getOffset(node) + CONTENT_OFFSET;
+    leafAddress = nodes.getAddress(node) + CONTENT_OFFSET;
   }
 
   /** Moves to {@code node}, and reads its header. */
   void openLeaf(int node) {
     setLeaf(node);
-    long header = segment.get(LONG, leafOffset);
+    long header = NativeMemory.readBigEndian(leafAddress);
     rowCount = (int) (header >>> 48);
     width = (short) (header >>> 32);
     prefixLength = (int) (header >>> 24) & 0xFF;
@@ -124,7 +130,8 @@ final class TreeCursor {
     int row =
         suffixLength == 1
             ? Math.max(
-                0, Math.min(high, Byte.toUnsignedInt(key[prefixLength]) - readByte(firstPosition)))
+                0,
+                Math.min(high, (int) (readKeyWord(prefixLength) >>> 56) - readByte(firstPosition)))
             : high >>> 1;
     while (low <= high) {
       rowPosition = firstPosition + row * (suffixLength + width);
@@ -160,8 +167,8 @@ final class TreeCursor {
   private int compareKey(int position, int keyOffset, int length) {
     for (int done = 0; done < length; done += Long.BYTES) {
       int shift = Byte.SIZE * Math.max(0, Long.BYTES - (length - done));
-      long stored = segment.get(LONG, leafOffset + position + done) >>> shift;
-      long expected = (long) KEY_WORD.get(key, keyOffset + done) >>> shift;
+      long stored = NativeMemory.readBigEndian(leafAddress + position + done) >>> shift;
+      long expected = readKeyWord(keyOffset + done) >>> shift;
       if (stored != expected) {
         return Long.compareUnsigned(stored, expected);
       }
@@ -219,23 +226,23 @@ final class TreeCursor {
   }
 
   int readByte(int position) {
-    return Byte.toUnsignedInt(segment.get(JAVA_BYTE, leafOffset + position));
+    return NativeMemory.readByte(leafAddress + position);
   }
 
   private int readShort(int position) {
-    return segment.get(SHORT, leafOffset + position);
+    return (short) (NativeMemory.readBigEndian(leafAddress + position) >>> 48);
   }
 
   void writeShort(int position, int value) {
-    segment.set(SHORT, leafOffset + position, (short) value);
+    NativeMemory.writeBigEndianShort(leafAddress + position, value);
   }
 
   private void readBytes(int position, byte[] target, int targetOffset, int length) {
-    MemorySegment.copy(segment, JAVA_BYTE, leafOffset + position, target, targetOffset, length);
+    NativeMemory.readBytes(leafAddress + position, target, targetOffset, length);
   }
 
   void writeBytes(int position, byte[] source, int sourceOffset, int length) {
-    MemorySegment.copy(source, sourceOffset, segment, JAVA_BYTE, leafOffset + position, length);
+    NativeMemory.writeBytes(leafAddress + position, source, sourceOffset, length);
   }
 
   byte[] readValue() {
@@ -245,7 +252,7 @@ final class TreeCursor {
   }
 
   ByteBuffer viewValue() {
-    return segment.asSlice(leafOffset + valuePosition, valueLength).asReadOnly().asByteBuffer();
+    return nodes.getAllocator().viewBytes(leaf, CONTENT_OFFSET + valuePosition, valueLength);
   }
 
   boolean isCompact() {
@@ -254,12 +261,12 @@ final class TreeCursor {
 
   /** Requires {@link #isCompact}. */
   long readCompactLong() {
-    return segment.get(LONG, leafOffset + valuePosition) >> Short.SIZE;
+    return NativeMemory.readBigEndian(leafAddress + valuePosition) >> Short.SIZE;
   }
 
   /** Requires {@link #isCompact}, and a mutable leaf. */
   void writeCompactLong(long value) {
     writeShort(valuePosition, (int) (value >> Integer.SIZE));
-    segment.set(INT, leafOffset + valuePosition + Short.BYTES, (int) value);
+    NativeMemory.writeBigEndianInt(leafAddress + valuePosition + Short.BYTES, (int) value);
   }
 }

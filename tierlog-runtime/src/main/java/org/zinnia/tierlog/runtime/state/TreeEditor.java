@@ -3,7 +3,6 @@ package org.zinnia.tierlog.runtime.state;
 import static org.zinnia.tierlog.runtime.state.NodeMemory.CONTENT_OFFSET;
 import static org.zinnia.tierlog.runtime.state.NodeMemory.NONE;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -48,7 +47,7 @@ final class TreeEditor {
       return;
     }
     List<Entry> entries = listOtherEntries(cursor);
-    entries.add(new Entry(Arrays.copyOf(cursor.key, keyBytes), value));
+    entries.add(new Entry(cursor.copyKey(), value));
     rebuildLeaf(cursor, entries);
     mergeLeaves(cursor);
   }
@@ -60,14 +59,14 @@ final class TreeEditor {
         || !(isVariable || cursor.width == value.length)
         || cursor.computeRowBytes() + keyBytes + value.length > RowLeaf.MAX_ROW_BYTES
         || !matchesPath(cursor)) {
-      insertEntries(cursor, List.of(new Entry(Arrays.copyOf(cursor.key, keyBytes), value)));
+      insertEntries(cursor, List.of(new Entry(cursor.copyKey(), value)));
       return;
     }
     int suffixLength = keyBytes - cursor.prefixLength;
     int valueOffset = suffixLength + (isVariable ? Short.BYTES : 0);
     resizeRow(cursor, 0, valueOffset + value.length);
     cursor.writeShort(0, cursor.rowCount + 1);
-    cursor.writeBytes(cursor.rowPosition, cursor.key, cursor.prefixLength, suffixLength);
+    cursor.writeBytes(cursor.rowPosition, cursor.copyKey(), cursor.prefixLength, suffixLength);
     if (isVariable) {
       cursor.writeShort(cursor.rowPosition + suffixLength, value.length);
     }
@@ -82,7 +81,7 @@ final class TreeEditor {
     int parent = cursor.path[cursor.pathLength - 1];
     int depth = nodes.getDepth(parent);
     return depth <= cursor.prefixLength * KeyDigits.PER_BYTE
-        || KeyDigits.countCommonDigits(nodes.readPrefix(parent), cursor.key, depth) == depth;
+        || KeyDigits.countCommonDigits(nodes.readPrefix(parent), cursor.copyKey(), depth) == depth;
   }
 
   /**
@@ -93,11 +92,12 @@ final class TreeEditor {
     for (int level = 0; level < cursor.pathLength; level++) {
       int sibling = cursor.path[level];
       byte[] prefix = nodes.readPrefix(sibling);
-      int depth = KeyDigits.countCommonDigits(prefix, cursor.key, nodes.getDepth(sibling));
+      int depth =
+          KeyDigits.countCommonDigits(prefix, entries.getFirst().key(), nodes.getDepth(sibling));
       if (depth < nodes.getDepth(sibling)) {
         int branch = nodes.createBranch(depth, prefix);
         nodes.setChild(branch, KeyDigits.getDigit(prefix, depth), sibling);
-        nodes.setChild(branch, KeyDigits.getDigit(cursor.key, depth), buildSubtree(entries));
+        nodes.setChild(branch, cursor.getDigit(depth), buildSubtree(entries));
         linkNode(cursor, level, branch);
         return;
       }
@@ -212,11 +212,9 @@ final class TreeEditor {
 
   private void copyRange(
       int source, int sourcePosition, int target, int targetPosition, int length) {
-    MemorySegment.copy(
-        nodes.getSegment(source),
-        LineAllocator.getOffset(source) + CONTENT_OFFSET + sourcePosition,
-        nodes.getSegment(target),
-        LineAllocator.getOffset(target) + CONTENT_OFFSET + targetPosition,
+    NativeMemory.copyBytes(
+        nodes.getAddress(source) + CONTENT_OFFSET + sourcePosition,
+        nodes.getAddress(target) + CONTENT_OFFSET + targetPosition,
         length);
   }
 
@@ -226,7 +224,8 @@ final class TreeEditor {
 
   private List<Entry> listOtherEntries(TreeCursor cursor) {
     List<Entry> entries = listEntries(cursor.leaf);
-    entries.removeIf(entry -> Arrays.equals(entry.key(), 0, keyBytes, cursor.key, 0, keyBytes));
+    byte[] key = cursor.copyKey();
+    entries.removeIf(entry -> Arrays.equals(entry.key(), key));
     return entries;
   }
 
@@ -270,7 +269,7 @@ final class TreeEditor {
     int child = node;
     for (int parentLevel = level - 1; parentLevel >= 0; parentLevel--) {
       int parent = cursor.path[parentLevel];
-      int digit = KeyDigits.getDigit(cursor.key, nodes.getDepth(parent));
+      int digit = cursor.getDigit(nodes.getDepth(parent));
       if (nodes.isMutable(parent)) {
         nodes.setChild(parent, digit, child);
         return;

@@ -20,7 +20,8 @@ import org.zinnia.tierlog.protocol.state.RowLeaf;
 
 /**
  * The state from {@link ProtocolVersion#ROW_TREES}: a tree for each table, outside the heap. See
- * journal/row-trees.md.
+ * journal/row-trees.md. Its memory is freed once it and its snapshots are unreachable, so a caller
+ * must keep it reachable until a call returns.
  */
 final class TreeState implements MerkleState {
   /** At 25 snapshots a second, a process reaches it after 2.7 years. */
@@ -37,7 +38,7 @@ final class TreeState implements MerkleState {
   private NodeMemory nodes;
   private TreeCursor cursor;
   private TreeCursor targetCursor;
-  private final TreePrefetcher prefetcher = new TreePrefetcher();
+  private TreePrefetcher prefetcher;
 
   /** Completes when every sealed version has its hashes. */
   private CompletableFuture<?> hashing;
@@ -63,7 +64,7 @@ final class TreeState implements MerkleState {
     snapshot
         .getTables()
         .forEach(table -> getTree(table.id(), table.keyBytes()).root = table.node());
-    prefetcher.clear();
+    prefetcher = new TreePrefetcher();
   }
 
   NodeMemory getNodes() {
@@ -94,12 +95,17 @@ final class TreeState implements MerkleState {
     return cursor.seekRow(getRoot(table));
   }
 
+  /**
+   * The cursor's path may start below the root, so it allows only a change of the value in place.
+   */
   private boolean seekRow(TreeCursor rowCursor, Table table, long key) {
     if (table.keyBytes() != Long.BYTES) {
       table.checkKey(LongCodec.encodeKey(key));
     }
     rowCursor.setKey(key);
-    return rowCursor.seekRow(getRoot(table));
+    TreeEditor tree = getTree(table.id(), Long.BYTES);
+    int start = prefetcher.findMutableNode(nodes, tree, key);
+    return (start != NodeMemory.NONE && rowCursor.seekRow(start)) || rowCursor.seekRow(tree.root);
   }
 
   @Override
@@ -192,7 +198,7 @@ final class TreeState implements MerkleState {
   @Override
   public void addPrefetch(Table table, long key) {
     if (table.keyBytes() == Long.BYTES) {
-      prefetcher.addKey(getRoot(table), key);
+      prefetcher.addKey(getTree(table.id(), Long.BYTES), key);
     }
   }
 

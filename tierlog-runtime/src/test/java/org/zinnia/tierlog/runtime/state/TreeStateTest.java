@@ -187,11 +187,7 @@ class TreeStateTest {
       StateSnapshot loaded =
           StateSnapshot.loadChunks(
               version.snapshot.listChunks().iterator(), version.snapshot.getDigest());
-      assertThat(
-              loaded
-                  .openState(ProtocolVersion.ROW_TREES)
-                  .listRows(Query.selectAll(table), Integer.MAX_VALUE))
-          .isEqualTo(listRows(version.rows));
+      assertThat(proveAllRows(loaded, table)).isEqualTo(listRows(version.rows));
     }
   }
 

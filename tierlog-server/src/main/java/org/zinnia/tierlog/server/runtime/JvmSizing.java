@@ -18,6 +18,9 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
   /** The rest is for each JVM's code and native memory, the page cache and the load generator. */
   private static final double HEAP_SHARE = 0.5;
 
+  /** The heap and the rows outside it leave the rest to the page cache. */
+  private static final double MEMORY_SHARE = 0.8;
+
   private static final long MIN_HEAP_MIB = 64;
   private static final long MIN_INITIAL_HEAP_MIB = 32;
   private static final long MAX_HEAP_MIB = 4096;
@@ -87,7 +90,7 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
         options,
         "-XX:+UseTransparentHugePages",
         "-Xmx" + heapMib + "m",
-        "-XX:MaxDirectMemorySize=" + Math.max(heapMib, MIN_DIRECT_MEMORY_MIB) + "m",
+        "-XX:MaxDirectMemorySize=" + computeNativeMib(heapMib) + "m",
         "-Xss512k",
         "-XX:MetaspaceSize=128m",
         "-XX:ActiveProcessorCount=" + Math.max(2, coreCount / replicaCount),
@@ -99,6 +102,12 @@ public record JvmSizing(int coreCount, long memoryBytes, int replicaCount) {
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
     return options;
+  }
+
+  /** Returns the limit on network buffers and the state's rows, which are reserved as they grow. */
+  private long computeNativeMib(long heapMib) {
+    long remainingMib = (long) (MEMORY_SHARE * (memoryBytes >> 20) / replicaCount) - heapMib;
+    return Math.max(remainingMib, Math.max(heapMib, MIN_DIRECT_MEMORY_MIB));
   }
 
   /**
