@@ -322,6 +322,11 @@ public final class ApplicationMachine implements StateMachine {
     }
 
     @Override
+    public long getEncodedBytes() {
+      return state.getEncodedBytes();
+    }
+
+    @Override
     public Bytes proveRows(Query query) {
       return state.proveQuery(query);
     }

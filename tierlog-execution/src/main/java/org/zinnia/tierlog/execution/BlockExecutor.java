@@ -36,11 +36,6 @@ import org.zinnia.tierlog.protocol.state.FeedLeaf;
  * with.
  */
 public final class BlockExecutor {
-  /** With {@link #SNAPSHOT_INTERVAL_BLOCKS}, it bounds what a restart replays to a few seconds. */
-  static final long SNAPSHOT_INTERVAL_BYTES = 256L << 20;
-
-  static final int SNAPSHOT_INTERVAL_BLOCKS = 512;
-
   /** A state with fewer changes has its digest within a millisecond. */
   private static final long MIN_OVERLAPPED_BYTES = 1L << 20;
 
@@ -54,6 +49,8 @@ public final class BlockExecutor {
   private final Consumer<StateSummary> summaryListener;
   private final UncertifiedStates uncertifiedStates = new UncertifiedStates();
 
+  private final SnapshotSchedule snapshotSchedule = new SnapshotSchedule();
+  private final SnapshotWriter snapshotWriter;
   private final BlockRunner runner;
   private final List<RetroactiveUpgrade> upgrades;
 
@@ -77,7 +74,6 @@ public final class BlockExecutor {
   private boolean isStarted;
   private volatile long executedHeight;
   private long storedHeight;
-  private long bytesSinceStored;
   private volatile @Nullable CertifiedState certifiedState;
 
   /** The later of {@link #certifiedState} and the stored state, from which a restart resumes. */
@@ -100,7 +96,15 @@ public final class BlockExecutor {
       ExecutionStore store,
       StateMachine machine,
       Consumer<StateSummary> summaryListener) {
-    this(genesis, baseHeight, log, store, machine, summaryListener, BlockRunner.DIRECT);
+    this(
+        genesis,
+        baseHeight,
+        log,
+        store,
+        machine,
+        summaryListener,
+        BlockRunner.DIRECT,
+        new SnapshotWriter(store));
   }
 
   BlockExecutor(
@@ -110,7 +114,8 @@ public final class BlockExecutor {
       ExecutionStore store,
       StateMachine machine,
       Consumer<StateSummary> summaryListener,
-      BlockRunner runner) {
+      BlockRunner runner,
+      SnapshotWriter snapshotWriter) {
     this.firstConfiguration = Configuration.createFirst(genesis);
     this.baseHeight = baseHeight;
     this.log = log;
@@ -118,6 +123,7 @@ public final class BlockExecutor {
     this.state = new ExecutionState(genesis, machine);
     this.summaryListener = summaryListener;
     this.runner = runner;
+    this.snapshotWriter = snapshotWriter;
     this.upgrades = RetroactiveUpgrade.listUpgrades(log.getBoundaries());
     state.setUpgrades(upgrades);
   }
@@ -203,6 +209,7 @@ public final class BlockExecutor {
     if (pendingSnapshot != null) {
       ExecutionSnapshot snapshot = pendingSnapshot.finishSnapshot();
       pendingSnapshot = null;
+      snapshotSchedule.addChangedBytes(snapshot.application().getChangedBytes());
       storeIfSpanEnds(publishSnapshot(snapshot));
       snapshot.release();
     }
@@ -291,6 +298,7 @@ public final class BlockExecutor {
           expected);
       storeEvents(snapshot);
       storeSnapshot(snapshot);
+      snapshotWriter.finishWrite();
     }
   }
 
@@ -299,7 +307,7 @@ public final class BlockExecutor {
   }
 
   private void executeInstructions(CommittedBlock block) {
-    bytesSinceStored += block.runs().stream().mapToLong(StoredRun::length).sum();
+    snapshotSchedule.addLogBytes(block.runs().stream().mapToLong(StoredRun::length).sum());
     ExecutionState.HashedOutcomes outcomes =
         state.executeBlock(
             block.getCheckpoint(),
@@ -351,11 +359,11 @@ public final class BlockExecutor {
       }
     }
     long blocksSinceStored = snapshot.getHeight() - storedHeight;
-    if (blocksSinceStored >= SNAPSHOT_INTERVAL_BLOCKS
-        || (blocksSinceStored > 0
-            && (bytesSinceStored >= SNAPSHOT_INTERVAL_BYTES
-                || followsLostBlock(snapshot)
-                || (store.isSnapshotRequested() && !hasLaterSpan())))) {
+    if (blocksSinceStored > 0
+        && !snapshotWriter.isWriting()
+        && (snapshotSchedule.isDue(blocksSinceStored, snapshot.application()::getEncodedBytes)
+            || followsLostBlock(snapshot)
+            || (store.isSnapshotRequested() && !hasLaterSpan()))) {
       storeSnapshot(snapshot);
     }
   }
@@ -381,10 +389,10 @@ public final class BlockExecutor {
   }
 
   private void storeSnapshot(ExecutionSnapshot snapshot) {
-    store.writeSnapshot(snapshot.getHeight(), snapshot.toChunks());
+    snapshotWriter.startWrite(snapshot);
     storedHeight = snapshot.getHeight();
     resumeState.replaceSnapshot(snapshot);
-    bytesSinceStored = 0;
+    snapshotSchedule.restart();
   }
 
   /** A snapshot that fails a check costs time and no data: the log reproduces it. */

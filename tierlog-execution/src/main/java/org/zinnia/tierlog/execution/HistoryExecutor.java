@@ -251,7 +251,15 @@ final class HistoryExecutor {
     // Releases the earlier state before the next one is allocated.
     executor = null;
     executor =
-        new BlockExecutor(genesis, baseHeight, log, store, machineFactory.get(), _ -> {}, runner);
+        new BlockExecutor(
+            genesis,
+            baseHeight,
+            log,
+            store,
+            machineFactory.get(),
+            _ -> {},
+            runner,
+            new SnapshotWriter(store));
     executor.storeOutcomes(lastHeight);
     isRepairing = isRepair;
     eventRepair = null;

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.execution;
 
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ public final class LogExecutor implements StateTransfer {
   private final Consumer<StateSummary> summaryListener;
 
   private final BlockRunner runner;
+  private final SnapshotWriter snapshotWriter;
   private volatile BlockExecutor live;
   private volatile @Nullable ExecutionFailure failure;
   private final HistoryExecutor history;
@@ -78,6 +80,7 @@ public final class LogExecutor implements StateTransfer {
       BlockRunner historyRunner) {
     this.genesis = genesis;
     this.runner = runner;
+    this.snapshotWriter = new SnapshotWriter(store);
     this.log = log;
     this.store = store;
     this.machineFactory = machineFactory;
@@ -92,6 +95,7 @@ public final class LogExecutor implements StateTransfer {
    * @throws IllegalStateException if the log certifies another state than this replica computed
    */
   public boolean executeNextBlock() {
+    snapshotWriter.pollWrite();
     if (live.hasLaterSpan()) {
       // The earlier span may have a lost block, above which nothing can be executed again.
       storeCertifiedState();
@@ -114,6 +118,11 @@ public final class LogExecutor implements StateTransfer {
     stateListener = listener;
   }
 
+  /** Has {@code executor} write the large snapshots of the last span, instead of the caller. */
+  public void setSnapshotExecutor(Executor executor) {
+    snapshotWriter.setExecutor(executor);
+  }
+
   /** A reader that fails to retain a state finds its successor, which is published first. */
   private void publishState(@Nullable CertifiedState state) {
     CertifiedState previous = certifiedState;
@@ -126,7 +135,7 @@ public final class LogExecutor implements StateTransfer {
   }
 
   private boolean tryMergeSpans() {
-    boolean hasProgressed = store.tryMergeSpans();
+    boolean hasProgressed = !snapshotWriter.isWriting() && store.tryMergeSpans();
     if (hasProgressed) {
       history.forgetSpans();
     }
@@ -193,6 +202,7 @@ public final class LogExecutor implements StateTransfer {
 
   /** Stores the latest certified state, so that a restart needs none of the blocks below it. */
   public void storeCertifiedState() {
+    snapshotWriter.finishWrite();
     CertifiedState state = live.getCertifiedState();
     if (state != null
         && state.summary().block().height() > store.getSnapshotHeight(live.getBaseHeight())) {
@@ -263,6 +273,13 @@ public final class LogExecutor implements StateTransfer {
 
   private BlockExecutor createExecutor(long baseHeight) {
     return new BlockExecutor(
-        genesis, baseHeight, log, store, machineFactory.get(), this::reportSummary, runner);
+        genesis,
+        baseHeight,
+        log,
+        store,
+        machineFactory.get(),
+        this::reportSummary,
+        runner,
+        snapshotWriter);
   }
 }

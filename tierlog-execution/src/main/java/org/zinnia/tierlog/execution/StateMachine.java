@@ -106,6 +106,11 @@ public interface StateMachine {
     /** Returns about how much memory this snapshot does not share with the previous one. */
     long getChangedBytes();
 
+    /** Returns about the total size of {@link #toChunks}. */
+    default long getEncodedBytes() {
+      return ChunkList.streamByteCounts(toChunks()).asLongStream().sum();
+    }
+
     /**
      * Returns an encoded {@link StateProof} against the digest.
      *

@@ -11,6 +11,9 @@ import org.zinnia.tierlog.protocol.codec.Decoder;
 
 /** A file that is replaced atomically: one frame per chunk, tagged with the number that follow. */
 record ChunkFile(Disk disk, String name) {
+  /** One sync of a whole large state would hold up the log's syncs on the same disk. */
+  private static final int MAX_UNSYNCED_BYTES = 16 << 20;
+
   /** Writes and syncs the next version, which {@link #publishDraft} makes the current one. */
   void writeDraft(List<Bytes> chunks) {
     ChunkSink draft = openDraft();
@@ -25,6 +28,7 @@ record ChunkFile(Disk disk, String name) {
     deleteDraft();
     return new ChunkSink() {
       private long offset;
+      private long syncedOffset;
 
       @Override
       public void appendChunk(Bytes chunk, int remainingCount) {
@@ -32,8 +36,9 @@ record ChunkFile(Disk disk, String name) {
             Frame.encode(offset, out -> out.writeInt(remainingCount), List.of(chunk));
         try (DiskFile file = disk.openFile(getDraftName())) {
           file.write(offset, parts);
-          if (remainingCount == 0) {
+          if (remainingCount == 0 || offset - syncedOffset >= MAX_UNSYNCED_BYTES) {
             file.sync();
+            syncedOffset = offset;
           }
         }
         offset += Frame.countBytes(parts);

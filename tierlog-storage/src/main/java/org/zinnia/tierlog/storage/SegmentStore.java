@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.EngineState;
 import org.zinnia.tierlog.core.message.Horizon;
@@ -29,6 +30,7 @@ import org.zinnia.tierlog.core.port.ReplicaStore;
 import org.zinnia.tierlog.core.port.RetentionStore;
 import org.zinnia.tierlog.core.port.SafetySync;
 import org.zinnia.tierlog.core.port.Salvage;
+import org.zinnia.tierlog.core.port.SnapshotDraft;
 import org.zinnia.tierlog.core.port.Span;
 import org.zinnia.tierlog.core.port.SpanStart;
 import org.zinnia.tierlog.core.port.StoredBatch;
@@ -756,10 +758,13 @@ public final class SegmentStore implements ReplicaStore, ExecutionStore, AutoClo
 
   /** Syncs the log first, so that a crash never leaves the snapshot above the committed height. */
   @Override
-  public void writeSnapshot(long height, List<Bytes> chunks) {
+  public SnapshotDraft prepareSnapshot(long height, Supplier<List<Bytes>> serializer) {
     sync();
     events.sync();
-    snapshots.writeSnapshot(height, chunks);
+    return snapshots.prepareSnapshot(height, serializer, () -> onSnapshotPublished(height));
+  }
+
+  private void onSnapshotPublished(long height) {
     largeStates.deleteUnusedFiles(height);
     if (isSnapshotRequested && height > getSpans().getLast().baseHeight()) {
       try {

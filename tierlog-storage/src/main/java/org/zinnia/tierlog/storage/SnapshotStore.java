@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.CommittedBlock;
 import org.zinnia.tierlog.core.port.HistoryUnavailableException;
+import org.zinnia.tierlog.core.port.SnapshotDraft;
 import org.zinnia.tierlog.core.port.StoredState;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.codec.Bytes;
@@ -46,7 +48,8 @@ record SnapshotStore(Hash clusterId, LogIndex index, CommittedLog log, OutcomeSt
   }
 
   /** The log must be durable up to {@code height}. */
-  void writeSnapshot(long height, List<Bytes> chunks) {
+  SnapshotDraft prepareSnapshot(
+      long height, Supplier<List<Bytes>> serializer, Runnable publicationListener) {
     outcomes.checkRecorded(height, index.readLeafCount(height));
     CommittedBlock block = findBlock(height);
     SnapshotHeader.ResumePoint point =
@@ -60,7 +63,20 @@ record SnapshotStore(Hash clusterId, LogIndex index, CommittedLog log, OutcomeSt
                     .toList(),
                 index.readAccumulator(height));
     outcomes.sync();
-    outcomes.getOutcomesAt(height).writeSnapshot(height, point, chunks);
+    SpanOutcomes span = outcomes.getOutcomesAt(height);
+    SnapshotHeader header = span.prepareSnapshot(height, point);
+    return new SnapshotDraft() {
+      @Override
+      public void writeChunks() {
+        span.writeSnapshotDraft(header, serializer.get());
+      }
+
+      @Override
+      public void publish() {
+        span.publishSnapshot(header);
+        publicationListener.run();
+      }
+    };
   }
 
   /**

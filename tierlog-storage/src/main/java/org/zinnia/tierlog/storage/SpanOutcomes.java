@@ -265,7 +265,9 @@ final class SpanOutcomes {
   void replaceSpan(SpanOutcomes upper) {
     List<Bytes> chunks = upper.readSnapshot();
     if (!chunks.isEmpty()) {
-      writeSnapshot(upper.getSnapshotHeight(), upper.getResumePoint(), chunks);
+      SnapshotHeader header = prepareSnapshot(upper.getSnapshotHeight(), upper.getResumePoint());
+      writeSnapshotDraft(header, chunks);
+      publishSnapshot(header);
     }
     synchronized (this) {
       mergedHeight = Math.max(upper.baseHeight, upper.mergedHeight);
@@ -478,12 +480,18 @@ final class SpanOutcomes {
         mergedHeight);
   }
 
-  synchronized void writeSnapshot(
-      long height, SnapshotHeader.@Nullable ResumePoint resumePoint, List<Bytes> chunks) {
+  synchronized SnapshotHeader prepareSnapshot(
+      long height, SnapshotHeader.@Nullable ResumePoint resumePoint) {
     sync();
-    SnapshotHeader header =
-        new SnapshotHeader(height, dataBytes, nodes.getLatestAccumulator(), resumePoint);
+    return new SnapshotHeader(height, dataBytes, nodes.getLatestAccumulator(), resumePoint);
+  }
+
+  /** Takes no lock, so that outcomes are written and read meanwhile. */
+  void writeSnapshotDraft(SnapshotHeader header, List<Bytes> chunks) {
     snapshotFile.writeDraft(ChunkList.prependChunk(header.toBytes(), chunks));
+  }
+
+  synchronized void publishSnapshot(SnapshotHeader header) {
     snapshotFile.publishDraft();
     snapshot = header;
   }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.core.port;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.merkle.MerkleProof;
@@ -40,7 +41,17 @@ public interface ExecutionStore {
    * Atomically replaces the snapshot with the state at {@code height}, which is the concatenated
    * chunks.
    */
-  void writeSnapshot(long height, List<Bytes> chunks);
+  default void writeSnapshot(long height, List<Bytes> chunks) {
+    SnapshotDraft draft = prepareSnapshot(height, () -> chunks);
+    draft.writeChunks();
+    draft.publish();
+  }
+
+  /**
+   * Starts {@link #writeSnapshot}, and makes all that the snapshot relies on durable. Until it is
+   * published, the caller writes no other snapshot of that span, and merges no spans.
+   */
+  SnapshotDraft prepareSnapshot(long height, Supplier<List<Bytes>> serializer);
 
   /**
    * Returns the chunks of the intact snapshot that was last written in the span that starts at
