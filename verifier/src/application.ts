@@ -87,6 +87,7 @@ export function verifyOutcomeNames(schemaProof: string, applicationDigest: Buffe
   const proof = Decoder.decodeHex(schemaProof, readStateProof);
   check(proof.root.equals(applicationDigest), "the schema is not in the state");
   const names: Record<number, string> = {
+    253: "state_full",
     254: "wrong_application",
     255: "application_error",
   };

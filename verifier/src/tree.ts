@@ -7,6 +7,7 @@ export const TABLES_TAG = 3;
 const [PRUNED_TAG, BRANCH_TAG, LEAF_TAG] = [0, 1, 2];
 const [ROW_LEAF, ROW_BRANCH, ROW_TABLES] = [Buffer.of(18), Buffer.of(19), Buffer.of(20)];
 const DIGITS_PER_BYTE = 4;
+const OWNERS_FLAG = 0x80;
 
 interface Subtree {
   hash: Buffer;
@@ -72,9 +73,11 @@ function findRow(leaf: Buffer, key: Buffer) {
     const readInt16 = () => decoder.readFixed(2).readInt16BE();
     const rowCount = readInt16();
     const width = readInt16();
-    const prefix = decoder.readFixed(decoder.readByte());
+    const prefixField = decoder.readByte();
+    const prefix = decoder.readFixed(prefixField & ~OWNERS_FLAG);
     return Array.from({ length: rowCount }, () => ({
       key: Buffer.concat([prefix, decoder.readFixed(key.length - prefix.length)]),
+      owner: prefixField & OWNERS_FLAG ? readInt16() : -1,
       value: decoder.readFixed(width < 0 ? readInt16() : width),
     }));
   });

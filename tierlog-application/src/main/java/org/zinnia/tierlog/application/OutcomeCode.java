@@ -13,6 +13,9 @@ public record OutcomeCode(int code, String name, boolean isRejection) {
   /** A gateway submitted the instruction for another application, so this one was not called. */
   public static final OutcomeCode WRONG_APPLICATION = createRejection(254, "wrong_application");
 
+  /** The instruction has added rows for which its member has no room in the state's quota. */
+  public static final OutcomeCode STATE_FULL = createRejection(253, "state_full");
+
   public OutcomeCode {
     Arguments.checkRange("outcome code", code, 0, 255);
     Arguments.checkName("outcome name", name);

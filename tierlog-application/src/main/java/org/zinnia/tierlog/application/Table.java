@@ -3,9 +3,8 @@ package org.zinnia.tierlog.application;
 /**
  * A sorted map within the {@link State}. Keys have a fixed length, and compare as unsigned bytes.
  *
- * <p>Keys that differ only in their last byte share a Merkle leaf, which is copied and hashed as a
- * whole. Small values are therefore fastest under a key that ends in a big-endian counter, and
- * large values under a key that ends in a constant byte.
+ * <p>Adjacent keys share a Merkle leaf of up to 1 KiB, which is copied and hashed as a whole. Rows
+ * that change together are therefore fastest under keys with a common prefix.
  *
  * @param id 0 to {@link Schema#MAX_ID}. It locates the rows, so it must survive upgrades.
  * @param keyBytes the length of every key, 1 to {@link #MAX_KEY_BYTES}

@@ -31,6 +31,7 @@ import org.zinnia.tierlog.protocol.state.FeedEvent;
 import org.zinnia.tierlog.protocol.state.FeedHead;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
 import org.zinnia.tierlog.protocol.state.JarInstruction;
+import org.zinnia.tierlog.protocol.state.QuotaTable;
 import org.zinnia.tierlog.runtime.ApplicationRuntime;
 import org.zinnia.tierlog.runtime.state.ChunkVerifier;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
@@ -69,9 +70,18 @@ public final class ApplicationMachine implements StateMachine {
   /** Returns what the application of {@code spec} sees of {@code configuration}. */
   public static ApplicationConfiguration convertConfiguration(
       Configuration configuration, ApplicationSpec spec) {
+    Map<String, String> settings = new HashMap<>(spec.settings());
+    if (hasQuota(configuration, spec)) {
+      settings.remove(QuotaTable.SETTING);
+    }
     return new ApplicationConfiguration(
         configuration.memberships().stream().map(ApplicationMachine::convertMembership).toList(),
-        spec.settings());
+        settings);
+  }
+
+  /** The built-in ledger has limits of its own. */
+  public static boolean hasQuota(Configuration configuration, ApplicationSpec spec) {
+    return configuration.version() >= ProtocolVersion.ROW_TREES && spec.jarSha256() != null;
   }
 
   private static MemberInfo convertMembership(Membership membership) {
@@ -125,6 +135,9 @@ public final class ApplicationMachine implements StateMachine {
             state,
             this::logException);
     started.setUnnamedTerm(configuration.unnamedTerm());
+    if (hasQuota(configuration, spec)) {
+      started.setQuota(QuotaTable.readQuotaBytes(spec.settings()), converted.members().size());
+    }
     runtime = started;
     idleState = null;
     state.release();

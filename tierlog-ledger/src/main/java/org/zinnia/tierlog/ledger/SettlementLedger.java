@@ -19,6 +19,7 @@ import org.zinnia.tierlog.protocol.ledger.AccountRange;
 import org.zinnia.tierlog.protocol.ledger.proof.AccountRowsProof;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
 import org.zinnia.tierlog.protocol.state.FeedLeaf;
+import org.zinnia.tierlog.protocol.state.QuotaTable;
 import org.zinnia.tierlog.runtime.jar.ApplicationLoader;
 import org.zinnia.tierlog.runtime.state.StateSnapshot;
 
@@ -67,6 +68,9 @@ public final class SettlementLedger implements StateMachine {
    */
   public static void checkSettings(
       @Nullable Configuration current, Configuration proposed, ApplicationLoader loader) {
+    if (ApplicationMachine.hasQuota(proposed, proposed.application())) {
+      QuotaTable.checkSettings(proposed.application().settings());
+    }
     loadFactory(proposed.application(), proposed.version(), loader)
         .checkConfiguration(
             current == null

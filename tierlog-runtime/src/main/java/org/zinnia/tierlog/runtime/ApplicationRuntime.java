@@ -51,6 +51,7 @@ public final class ApplicationRuntime {
   private final ApplicationFactory factory;
   private final ExceptionListener exceptionListener;
   private final MerkleState state;
+  private final StateQuota quota;
   private final Prefetcher prefetcher;
   private final AbortSignal abortSignal = new AbortSignal();
   private Instance instance;
@@ -87,6 +88,7 @@ public final class ApplicationRuntime {
     this.factory = factory;
     this.exceptionListener = exceptionListener;
     this.state = snapshot.openState(protocolVersion);
+    this.quota = new StateQuota(state);
     this.prefetcher = state::addPrefetch;
     this.instance = createInstance(configuration);
   }
@@ -94,6 +96,11 @@ public final class ApplicationRuntime {
   /** Selects the rules of a protocol version other than the latest. */
   public void setProtocolVersion(int version) {
     protocolVersion = version;
+  }
+
+  /** Limits the rows that instructions add. It requires {@link ProtocolVersion#ROW_TREES}. */
+  public void setQuota(long quotaBytes, int memberCount) {
+    quota.setLimit(quotaBytes, memberCount);
   }
 
   /** Sets the {@link BuiltInContext#getTerm term} of the following instructions. */
@@ -114,7 +121,7 @@ public final class ApplicationRuntime {
         application,
         declarations,
         feeds,
-        new TransactionContext(state, declarations, feeds, abortSignal));
+        new TransactionContext(state, quota, declarations, feeds, abortSignal));
   }
 
   /** Puts a configuration into effect at the latest block's time, and returns its events. */
@@ -131,6 +138,7 @@ public final class ApplicationRuntime {
     instance.context.beginTransaction(timestampMs, FeedEvent.NO_INDEX, /* canRollBack= */ false);
     instance.application.applyConfiguration(instance.context);
     instance.context.commitTransaction();
+    quota.storeUsage();
     List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, logSize, state);
     endCall();
     return batches;
@@ -207,6 +215,7 @@ public final class ApplicationRuntime {
   private OutcomeCode executeInstruction(Instruction instruction) {
     TransactionContext context = instance.context;
     context.beginTransaction(timestampMs, instruction.index(), /* canRollBack= */ true);
+    quota.beginInstruction(instruction.member());
     OutcomeCode outcome;
     try {
       outcome = instance.application.executeInstruction(instruction, context);
@@ -214,6 +223,9 @@ public final class ApplicationRuntime {
     } catch (Throwable e) {
       reportException(instruction.index(), e);
       outcome = OutcomeCode.APPLICATION_ERROR;
+    }
+    if (quota.endInstruction() && !outcome.isRejection()) {
+      outcome = OutcomeCode.STATE_FULL;
     }
     if (outcome.isRejection()) {
       context.rollBackTransaction();
@@ -246,6 +258,7 @@ public final class ApplicationRuntime {
       reportException(FeedEvent.NO_INDEX, e);
       context.rollBackTransaction();
     }
+    quota.storeUsage();
     List<FeedLeaf> batches = instance.feeds.flushBatches(timestampMs, logSize, state);
     endCall();
     return batches;

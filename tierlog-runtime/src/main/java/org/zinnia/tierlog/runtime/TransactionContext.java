@@ -10,11 +10,13 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.state.RowLeaf;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
 /** What an application sees during a call. It records the call's effects for a rollback. */
 final class TransactionContext implements BuiltInContext, State {
   private final MerkleState state;
+  private final StateQuota quota;
   private final DeclarationIndex declarations;
   private final FeedWriter feeds;
   private final AbortSignal abortSignal;
@@ -27,8 +29,13 @@ final class TransactionContext implements BuiltInContext, State {
   private long unnamedTerm;
 
   TransactionContext(
-      MerkleState state, DeclarationIndex declarations, FeedWriter feeds, AbortSignal abortSignal) {
+      MerkleState state,
+      StateQuota quota,
+      DeclarationIndex declarations,
+      FeedWriter feeds,
+      AbortSignal abortSignal) {
     this.state = state;
+    this.quota = quota;
     this.declarations = declarations;
     this.feeds = feeds;
     this.abortSignal = abortSignal;
@@ -73,12 +80,12 @@ final class TransactionContext implements BuiltInContext, State {
   }
 
   void commitOnlyEvents() {
-    undoLog.restoreValues(state);
+    undoLog.restoreValues(state, quota);
     feeds.commitEvents();
   }
 
   void rollBackTransaction() {
-    undoLog.restoreValues(state);
+    undoLog.restoreValues(state, quota);
     feeds.rollBackEvents();
   }
 
@@ -146,9 +153,9 @@ final class TransactionContext implements BuiltInContext, State {
 
   private void writeValue(Table table, byte[] key, byte @Nullable [] value) {
     checkAccess(table);
-    byte[] previousValue = state.replaceValue(table, key, value);
+    RowLeaf.Entry previousRow = quota.replaceRow(table, key, value);
     if (canRollBack) {
-      undoLog.recordValue(table, key, previousValue);
+      undoLog.recordRow(table, key, previousRow);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.state.RowLeaf;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
 /** The previous values of one transaction's writes. Recording a number allocates nothing. */
@@ -16,7 +17,7 @@ final class UndoLog {
     /** Null if the entry uses {@link #longKey} and {@link #longValue} instead. */
     byte @Nullable [] key;
 
-    byte @Nullable [] value;
+    RowLeaf.@Nullable Entry row;
     long longKey;
     long longValue;
   }
@@ -26,11 +27,11 @@ final class UndoLog {
 
   private int entryCount;
 
-  /** {@code previousValue} is null if {@code key} had no value. */
-  void recordValue(Table table, byte[] key, byte @Nullable [] previousValue) {
+  /** {@code previousRow} is null if {@code key} had no value. */
+  void recordRow(Table table, byte[] key, RowLeaf.@Nullable Entry previousRow) {
     Entry entry = addEntry(table);
     entry.key = key.clone();
-    entry.value = previousValue;
+    entry.row = previousRow;
   }
 
   void recordLong(Table table, long key, long previousValue) {
@@ -53,12 +54,12 @@ final class UndoLog {
     entryCount = 0;
   }
 
-  void restoreValues(MerkleState state) {
+  void restoreValues(MerkleState state, StateQuota quota) {
     while (entryCount > 0) {
       Entry entry = entries.get(--entryCount);
       Table table = Objects.requireNonNull(entry.table);
       if (entry.key != null) {
-        state.replaceValue(table, entry.key, entry.value);
+        quota.restoreRow(table, entry.key, entry.row);
       } else {
         state.replaceValue(
             table, LongCodec.encodeKey(entry.longKey), LongCodec.encodeValue(entry.longValue));

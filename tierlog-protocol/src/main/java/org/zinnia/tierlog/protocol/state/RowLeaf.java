@@ -14,23 +14,30 @@ import org.zinnia.tierlog.protocol.codec.Bytes;
  * every key.
  *
  * <pre>
- * row count (2) | value length, or -1 if they differ (2) | prefix length (1) | prefix |
- * for each row, in key order: rest of its key | if the lengths differ, value length (2) | value
+ * row count (2) | value length, or -1 if they differ (2) |
+ * prefix length, plus 128 if any row has an owner (1) | prefix |
+ * for each row, in key order: rest of its key | if any has one, owner or -1 (2) |
+ *   if the lengths differ, value length (2) | value
  * </pre>
  */
 public final class RowLeaf {
   /** Several rows form a leaf if their whole keys and values have at most this size. */
   public static final int MAX_ROW_BYTES = 1024;
 
-  public static final int WIDTH_OFFSET = Short.BYTES;
-  public static final int PREFIX_LENGTH_OFFSET = WIDTH_OFFSET + Short.BYTES;
-  public static final int PREFIX_OFFSET = PREFIX_LENGTH_OFFSET + 1;
+  public static final int PREFIX_OFFSET = 2 * Short.BYTES + 1;
+  public static final int OWNERS_FLAG = 0x80;
+  public static final int NO_OWNER = -1;
   public static final int VARIABLE_WIDTH = -1;
-  public static final int MAX_BYTES = PREFIX_OFFSET + Table.MAX_KEY_BYTES + State.MAX_VALUE_BYTES;
+  public static final int MAX_BYTES =
+      PREFIX_OFFSET + Table.MAX_KEY_BYTES + Short.BYTES + State.MAX_VALUE_BYTES;
 
-  /** A row that shares its arrays, which nobody may modify. */
+  /**
+   * A row that shares its arrays, which nobody may modify.
+   *
+   * @param owner the member whose quota it counts toward, or {@link #NO_OWNER}
+   */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Entry(byte[] key, byte[] value) {}
+  public record Entry(byte[] key, byte[] value, int owner) {}
 
   private RowLeaf() {}
 
@@ -51,16 +58,24 @@ public final class RowLeaf {
     int suffixLength = firstKey.length - prefixLength;
     int width = entries.getFirst().value.length;
     int rowBytes = 0;
+    boolean hasOwners = false;
     for (Entry entry : entries) {
       width = entry.value.length == width ? width : VARIABLE_WIDTH;
       rowBytes += suffixLength + entry.value.length;
+      hasOwners |= entry.owner != NO_OWNER;
     }
     rowBytes += width == VARIABLE_WIDTH ? entries.size() * Short.BYTES : 0;
+    rowBytes += hasOwners ? entries.size() * Short.BYTES : 0;
     ByteBuffer buffer = ByteBuffer.allocate(PREFIX_OFFSET + prefixLength + rowBytes);
-    buffer.putShort((short) entries.size()).putShort((short) width).put((byte) prefixLength);
-    buffer.put(firstKey, 0, prefixLength);
+    buffer.putShort((short) entries.size()).putShort((short) width);
+    buffer
+        .put((byte) (prefixLength | (hasOwners ? OWNERS_FLAG : 0)))
+        .put(firstKey, 0, prefixLength);
     for (Entry entry : entries) {
       buffer.put(entry.key, prefixLength, suffixLength);
+      if (hasOwners) {
+        buffer.putShort((short) entry.owner);
+      }
       if (width == VARIABLE_WIDTH) {
         buffer.putShort((short) entry.value.length);
       }
@@ -75,7 +90,8 @@ public final class RowLeaf {
     checkRemaining(buffer, PREFIX_OFFSET);
     int rowCount = buffer.getShort();
     int width = buffer.getShort();
-    int prefixLength = buffer.get();
+    int prefixField = buffer.get();
+    int prefixLength = prefixField & (OWNERS_FLAG - 1);
     Checks.checkRange("row count of a leaf", rowCount, 1, MAX_ROW_BYTES / keyBytes);
     Checks.checkRange("prefix length", prefixLength, 0, keyBytes);
     byte[] prefix = new byte[keyBytes];
@@ -85,11 +101,15 @@ public final class RowLeaf {
       byte[] key = prefix.clone();
       checkRemaining(buffer, keyBytes - prefixLength)
           .get(key, prefixLength, keyBytes - prefixLength);
+      int owner =
+          (prefixField & OWNERS_FLAG) == 0
+              ? NO_OWNER
+              : checkRemaining(buffer, Short.BYTES).getShort();
       int length = width == VARIABLE_WIDTH ? checkRemaining(buffer, Short.BYTES).getShort() : width;
       checkRemaining(buffer, length);
       byte[] value = new byte[length];
       buffer.get(value);
-      entries.add(new Entry(key, value));
+      entries.add(new Entry(key, value, owner));
     }
     Checks.checkRange("bytes after the rows of a leaf", buffer.remaining(), 0, 0);
     return entries;

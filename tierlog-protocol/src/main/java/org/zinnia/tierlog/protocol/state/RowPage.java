@@ -257,7 +257,7 @@ public final class RowPage {
     for (int slot = 0; entries.size() < rowCount; slot++) {
       byte[] value = getValue(slot);
       if (value != null) {
-        entries.add(new RowLeaf.Entry(createKey(slot), value));
+        entries.add(new RowLeaf.Entry(createKey(slot), value, RowLeaf.NO_OWNER));
       }
     }
     return entries;

@@ -96,6 +96,9 @@ public final class SchemaTable {
     if (code == OutcomeCode.WRONG_APPLICATION.code()) {
       return OutcomeCode.WRONG_APPLICATION;
     }
+    if (code == OutcomeCode.STATE_FULL.code()) {
+      return OutcomeCode.STATE_FULL;
+    }
     List<Row> rows =
         proof.verifyAllRows(
             Query.selectKey(TABLE, new byte[] {OUTCOME_KIND, (byte) code}), applicationDigest);

@@ -7,6 +7,7 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.state.RowLeaf;
 
 /**
  * The current rows of all tables, from {@link StateSnapshot#openState}. One thread at a time makes
@@ -16,6 +17,12 @@ public sealed interface MerkleState permits PagedState, TreeState {
   /** A result of {@link #tryReplaceLong} that is not a compact value. */
   long NOT_REPLACED = Long.MIN_VALUE;
 
+  @FunctionalInterface
+  interface OwnerRule {
+    /** Returns the owner of a row that is written. It must not access the state. */
+    int selectOwner(RowLeaf.@Nullable Entry previous, byte[] value);
+  }
+
   /** Returns a copy of the value of {@code key}, or null if there is none. */
   byte @Nullable [] getValue(Table table, byte[] key);
 
@@ -23,7 +30,15 @@ public sealed interface MerkleState permits PagedState, TreeState {
   @Nullable ByteBuffer viewValue(Table table, byte[] key);
 
   /** Sets the value of {@code key}, and returns the previous one. Null stands for no value. */
-  byte @Nullable [] replaceValue(Table table, byte[] key, byte @Nullable [] value);
+  default byte @Nullable [] replaceValue(Table table, byte[] key, byte @Nullable [] value) {
+    RowLeaf.Entry previous =
+        replaceRow(table, key, value, (row, _) -> row == null ? RowLeaf.NO_OWNER : row.owner());
+    return previous == null ? null : previous.value();
+  }
+
+  /** Like {@link #replaceValue}, with owners. Before protocol version 6 no row has one. */
+  RowLeaf.@Nullable Entry replaceRow(
+      Table table, byte[] key, byte @Nullable [] value, OwnerRule rule);
 
   /** See {@link State#getLong}. */
   long getLong(Table table, long key, long defaultValue);

@@ -13,6 +13,7 @@ import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.state.RowLeaf;
 import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.runtime.state.TrieNode.Branch;
 import org.zinnia.tierlog.runtime.state.TrieNode.Leaf;
@@ -51,6 +52,13 @@ final class PagedState implements MerkleState {
     table.checkKey(key);
     RowPage page = findPage(table, key);
     return page == null ? null : page.viewValue(RowPage.getSlot(key));
+  }
+
+  @Override
+  public RowLeaf.@Nullable Entry replaceRow(
+      Table table, byte[] key, byte @Nullable [] value, OwnerRule rule) {
+    byte[] previous = replaceValue(table, key, value);
+    return previous == null ? null : new RowLeaf.Entry(key, previous, RowLeaf.NO_OWNER);
   }
 
   @Override

@@ -36,6 +36,9 @@ final class TreeCursor {
   int width;
   int prefixLength;
 
+  /** The size of each row's owner. */
+  int ownerBytes;
+
   /** Whether the key starts with the leaf's prefix, without which it has no position. */
   boolean hasPrefix;
 
@@ -112,7 +115,8 @@ final class TreeCursor {
     long header = NativeMemory.readBigEndian(leafAddress);
     rowCount = (int) (header >>> 48);
     width = (short) (header >>> 32);
-    prefixLength = (int) (header >>> 24) & 0xFF;
+    prefixLength = (int) (header >>> 24) & (RowLeaf.OWNERS_FLAG - 1);
+    ownerBytes = ((header >>> 24) & RowLeaf.OWNERS_FLAG) == 0 ? 0 : Short.BYTES;
   }
 
   private boolean searchLeaf() {
@@ -134,10 +138,10 @@ final class TreeCursor {
                 Math.min(high, (int) (readKeyWord(prefixLength) >>> 56) - readByte(firstPosition)))
             : high >>> 1;
     while (low <= high) {
-      rowPosition = firstPosition + row * (suffixLength + width);
+      rowPosition = firstPosition + row * getRowLength();
       int order = compareKey(rowPosition, prefixLength, suffixLength);
       if (order == 0) {
-        valuePosition = rowPosition + suffixLength;
+        valuePosition = rowPosition + suffixLength + ownerBytes;
         valueLength = width;
         return true;
       }
@@ -145,7 +149,7 @@ final class TreeCursor {
       high = order < 0 ? high : row - 1;
       row = (low + high) >>> 1;
     }
-    rowPosition = firstPosition + low * (suffixLength + width);
+    rowPosition = firstPosition + low * getRowLength();
     return false;
   }
 
@@ -209,8 +213,18 @@ final class TreeCursor {
 
   private void locateValue(int suffixLength) {
     boolean isVariable = width == RowLeaf.VARIABLE_WIDTH;
-    valuePosition = rowPosition + suffixLength + (isVariable ? Short.BYTES : 0);
-    valueLength = isVariable ? readShort(rowPosition + suffixLength) : width;
+    valuePosition = rowPosition + suffixLength + ownerBytes + (isVariable ? Short.BYTES : 0);
+    valueLength = isVariable ? readShort(valuePosition - Short.BYTES) : width;
+  }
+
+  /** Requires a leaf whose values have one length. */
+  int getRowLength() {
+    return keyBytes - prefixLength + ownerBytes + width;
+  }
+
+  /** Returns the owner of the row at {@code position}. */
+  int readOwner(int position) {
+    return ownerBytes == 0 ? RowLeaf.NO_OWNER : readShort(position + keyBytes - prefixLength);
   }
 
   int getFirstRowPosition() {
@@ -222,7 +236,7 @@ final class TreeCursor {
     int lengthBytes = width == RowLeaf.VARIABLE_WIDTH ? Short.BYTES : 0;
     return nodes.getLeafLength(leaf)
         - getFirstRowPosition()
-        + rowCount * (prefixLength - lengthBytes);
+        + rowCount * (prefixLength - lengthBytes - ownerBytes);
   }
 
   int readByte(int position) {

@@ -40,48 +40,55 @@ final class TreeEditor {
     }
   }
 
-  void replaceValue(TreeCursor cursor, byte[] value) {
-    if (value.length == cursor.valueLength) {
+  void replaceRow(TreeCursor cursor, Entry entry) {
+    byte[] value = entry.value();
+    if (value.length == cursor.valueLength
+        && entry.owner() == cursor.readOwner(cursor.rowPosition)) {
       makeLeafMutable(cursor);
       cursor.writeBytes(cursor.valuePosition, value, 0, value.length);
       return;
     }
     List<Entry> entries = listOtherEntries(cursor);
-    entries.add(new Entry(cursor.copyKey(), value));
+    entries.add(entry);
     rebuildLeaf(cursor, entries);
     mergeLeaves(cursor);
   }
 
-  void insertRow(TreeCursor cursor, byte[] value) {
+  void insertRow(TreeCursor cursor, Entry entry) {
+    byte[] value = entry.value();
     boolean isVariable = cursor.width == RowLeaf.VARIABLE_WIDTH;
     if (cursor.leaf == NONE
         || !cursor.hasPrefix
+        || (cursor.ownerBytes == 0 && entry.owner() != RowLeaf.NO_OWNER)
         || !(isVariable || cursor.width == value.length)
         || cursor.computeRowBytes() + keyBytes + value.length > RowLeaf.MAX_ROW_BYTES
-        || !matchesPath(cursor)) {
-      insertEntries(cursor, List.of(new Entry(cursor.copyKey(), value)));
+        || !matchesPath(cursor, entry.key())) {
+      insertEntries(cursor, List.of(entry));
       return;
     }
     int suffixLength = keyBytes - cursor.prefixLength;
-    int valueOffset = suffixLength + (isVariable ? Short.BYTES : 0);
+    int valueOffset = suffixLength + cursor.ownerBytes + (isVariable ? Short.BYTES : 0);
     resizeRow(cursor, 0, valueOffset + value.length);
     cursor.writeShort(0, cursor.rowCount + 1);
-    cursor.writeBytes(cursor.rowPosition, cursor.copyKey(), cursor.prefixLength, suffixLength);
+    cursor.writeBytes(cursor.rowPosition, entry.key(), cursor.prefixLength, suffixLength);
+    if (cursor.ownerBytes > 0) {
+      cursor.writeShort(cursor.rowPosition + suffixLength, entry.owner());
+    }
     if (isVariable) {
-      cursor.writeShort(cursor.rowPosition + suffixLength, value.length);
+      cursor.writeShort(cursor.rowPosition + valueOffset - Short.BYTES, value.length);
     }
     cursor.writeBytes(cursor.rowPosition + valueOffset, value, 0, value.length);
   }
 
   /** Returns whether a key with the leaf's prefix also has that of the leaf's parent. */
-  private boolean matchesPath(TreeCursor cursor) {
+  private boolean matchesPath(TreeCursor cursor, byte[] key) {
     if (cursor.pathLength == 0) {
       return true;
     }
     int parent = cursor.path[cursor.pathLength - 1];
     int depth = nodes.getDepth(parent);
     return depth <= cursor.prefixLength * KeyDigits.PER_BYTE
-        || KeyDigits.countCommonDigits(nodes.readPrefix(parent), cursor.copyKey(), depth) == depth;
+        || KeyDigits.countCommonDigits(nodes.readPrefix(parent), key, depth) == depth;
   }
 
   /**
@@ -127,11 +134,13 @@ final class TreeEditor {
     if (cursor.width == RowLeaf.VARIABLE_WIDTH) {
       return false;
     }
-    int rowLength = keyBytes - cursor.prefixLength + cursor.width;
+    int rowLength = cursor.getRowLength();
     int firstPosition = cursor.getFirstRowPosition();
     int lastPosition = firstPosition + (cursor.rowCount - 1) * rowLength;
-    return cursor.readByte(firstPosition + (cursor.rowPosition == firstPosition ? rowLength : 0))
-        != cursor.readByte(lastPosition - (cursor.rowPosition == lastPosition ? rowLength : 0));
+    firstPosition += cursor.rowPosition == firstPosition ? rowLength : 0;
+    lastPosition -= cursor.rowPosition == lastPosition ? rowLength : 0;
+    return cursor.readByte(firstPosition) != cursor.readByte(lastPosition)
+        && (cursor.ownerBytes == 0 || cursor.readOwner(firstPosition) != RowLeaf.NO_OWNER);
   }
 
   /** Also removes a parent that is left with one child. */

@@ -119,17 +119,23 @@ final class TreeState implements MerkleState {
   }
 
   @Override
-  public byte @Nullable [] replaceValue(Table table, byte[] key, byte @Nullable [] value) {
-    byte[] previous = getValue(table, key);
+  public RowLeaf.@Nullable Entry replaceRow(
+      Table table, byte[] key, byte @Nullable [] value, OwnerRule rule) {
+    RowLeaf.Entry previous =
+        seekRow(table, key)
+            ? new RowLeaf.Entry(key, cursor.readValue(), cursor.readOwner(cursor.rowPosition))
+            : null;
+    TreeEditor tree = getTree(table.id(), key.length);
     if (value != null) {
       Checks.checkRange("value size in bytes", value.length, 0, State.MAX_VALUE_BYTES);
+      RowLeaf.Entry entry = new RowLeaf.Entry(key, value, rule.selectOwner(previous, value));
       if (previous == null) {
-        getTree(table.id(), key.length).insertRow(cursor, value);
+        tree.insertRow(cursor, entry);
       } else {
-        getTree(table.id(), key.length).replaceValue(cursor, value);
+        tree.replaceRow(cursor, entry);
       }
     } else if (previous != null) {
-      getTree(table.id(), key.length).removeRow(cursor);
+      tree.removeRow(cursor);
     }
     return previous;
   }
@@ -141,7 +147,7 @@ final class TreeState implements MerkleState {
     cursor.setKey(firstKey);
     var _ = cursor.seekRow(tree.root);
     if (entries.size() == 1) {
-      tree.insertRow(cursor, entries.getFirst().value());
+      tree.insertRow(cursor, entries.getFirst());
     } else {
       tree.insertEntries(cursor, entries);
     }

@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,10 +71,14 @@ class TreeStateTest {
   }
 
   /** The definition in docs/reference/formats.md. */
-  private static Hash computeDigest(Table table, NavigableMap<byte[], byte[]> rows) {
+  private static Hash computeDigest(
+      Table table, NavigableMap<byte[], byte[]> rows, ToIntFunction<byte[]> ownerSelector) {
     List<RowLeaf.Entry> entries =
         rows.entrySet().stream()
-            .map(row -> new RowLeaf.Entry(row.getKey(), row.getValue()))
+            .map(
+                row ->
+                    new RowLeaf.Entry(
+                        row.getKey(), row.getValue(), ownerSelector.applyAsInt(row.getValue())))
             .toList();
     return rows.isEmpty()
         ? Hash.ZERO
@@ -155,6 +160,12 @@ class TreeStateTest {
       String pattern, int keyBytes, int minValueBytes, int maxValueBytes) {
     Random random = new Random(31L * keyBytes + maxValueBytes);
     Table table = new Table(7, "rows", keyBytes);
+    int ownedCount = new int[] {0, 8, 256}[keyBytes % 3];
+    ToIntFunction<byte[]> ownerSelector =
+        value ->
+            value.length > 0 && Byte.toUnsignedInt(value[0]) < ownedCount
+                ? 3 * Byte.toUnsignedInt(value[0])
+                : RowLeaf.NO_OWNER;
     // The low limit also makes the state move to new memory.
     MerkleState state = TreeState.createEmpty(/* maxVersion= */ 45);
     NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
@@ -169,13 +180,16 @@ class TreeStateTest {
           key = model.ceilingKey(key);
         }
         byte[] value = removes ? null : drawValue(random, minValueBytes, maxValueBytes);
-        assertThat(state.replaceValue(table, key, value))
+        RowLeaf.Entry previous =
+            state.replaceRow(table, key, value, (_, written) -> ownerSelector.applyAsInt(written));
+        assertThat(previous == null ? null : previous.value())
             .isEqualTo(removes ? model.remove(key) : model.put(key, value));
         assertThat(state.viewValue(table, key)).isEqualTo(removes ? null : ByteBuffer.wrap(value));
         checkRange(state, model, table, key, drawKey(random, pattern, keyBytes));
       }
       Version version = new Version(state.createSnapshot(), new TreeMap<>(model));
-      assertThat(version.snapshot.getDigest()).isEqualTo(computeDigest(table, model));
+      assertThat(version.snapshot.getDigest())
+          .isEqualTo(computeDigest(table, model, ownerSelector));
       versions.add(version);
       while (versions.size() > random.nextInt(2, 12)) {
         Version released = versions.remove(random.nextInt(versions.size()));
@@ -256,7 +270,8 @@ class TreeStateTest {
         state.createSnapshot().release();
       }
     }
-    assertThat(state.createSnapshot().getDigest()).isEqualTo(computeDigest(NUMBERS, model));
+    assertThat(state.createSnapshot().getDigest())
+        .isEqualTo(computeDigest(NUMBERS, model, _ -> RowLeaf.NO_OWNER));
   }
 
   @Test
@@ -385,7 +400,8 @@ class TreeStateTest {
 
     MerkleState migrated = paged.createSnapshot().openState(ProtocolVersion.ROW_TREES);
 
-    assertThat(migrated.createSnapshot().getDigest()).isEqualTo(computeDigest(table, model));
+    assertThat(migrated.createSnapshot().getDigest())
+        .isEqualTo(computeDigest(table, model, _ -> RowLeaf.NO_OWNER));
   }
 
   @Test
