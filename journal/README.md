@@ -87,6 +87,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Lying leaders](lying-leaders.md)
 - [A Merkle key-value state](merkle-state.md)
 - [How many messages a second one real machine can take](message-rate.md)
+- [A state of 100 million rows](row-trees.md)
 - [Fuzzing running replicas](message-fuzzer.md)
 - [Model checking the engine](model.md)
 - [Founding, monitoring and packaging](operations.md)

@@ -1,5 +1,7 @@
 # A Merkle key-value state
 
+This is the state of protocol versions 4 and 5. [row-trees.md](row-trees.md) describes its successor.
+
 ## Problem
 
 An application's author should write only business rules, so the platform must supply a state with membership, absence and range proofs, rollback and snapshots.

@@ -1,0 +1,89 @@
+# A state of 100 million rows
+
+## Problem
+
+The log waits for execution, so the state's size limits the main job. With 100 million uniformly used accounts, release 0.5.0 executed 42,000 transfers a second, and 13 million random keys [stalled every replica](bugs/bug-1516-random-keys-fill-the-heap.md).
+Each changed balance copied and hashed a [page](merkle-state.md) of 1.5 KB and its binary path, on the execution thread, which also wrote the whole state after each 256 MiB of log.
+Outcomes are now certified after nearly every block, so a digest follows 9,600 updates instead of 96,000.
+
+## What the interface needs
+
+| Need | Consequence |
+|---|---|
+| `listRows`, and proofs of ranges and of absence | Keys stay in order, and are not hashed |
+| Rollback; a fast path that must equal the rules; migration | The digest should depend on the rows alone |
+| Reads of a certified version that is a few blocks old; a snapshot that is served for a minute | Several versions at once, one of them old, and no lock |
+| Chosen keys | A path is bounded by the key's length. No hash table may depend on luck |
+| A download from liars | Each chunk has its own proof |
+| Feeds | 300 rows of about 500 bytes change in every block |
+
+## Other stores
+
+From QMDB's paper (arXiv 2501.05262) and README, a description of NOMT's design, and the documentation of Aptos's crate. None of them was built or run.
+
+| Store | Idea | Here |
+|---|---|---|
+| QMDB | Appends every write to a log in twigs of 2,048 entries, and clears the old entry's bit. The bitmaps and the twigs' roots are in memory. Each entry names the next key, which proves absence | One disk read for an access. But the digest depends on the history and on compaction, and a range proof has a path for each row |
+| NOMT | A flat store for values, and a binary trie over hashed keys, in disk pages of six levels | No order. 64 bytes of hashes for a row of 7 |
+| Jellyfish | Versioned nodes of 16 children in RocksDB, hashed as a binary tree, over hashed keys | The same, and 15 hashes for each changed node |
+
+They minimise disk accesses for states far beyond the memory. 100 million of our rows fit in 1 to 4 GB, so hashes and cache misses count instead.
+
+## Roofline
+
+With N leaves and U updates between two digests, an update has log2(N / U) + 1 levels to itself. For 1.6 million leaves and 9,600 updates that is 8.3 binary levels.
+SHA-256 compresses 64 bytes in 55 ns here. A node of 2, 4, 8 or 16 children takes 2, 3, 5 or 9 compressions, or 2, 1.5, 1.67 or 2.25 for each binary level.
+A leaf of 64 accounts takes 8. So an update needs 18 compressions or 1.0 µs, and at least 17 cache lines from memory, which take about 0.3 µs if they overlap.
+A transfer's limit is thus 2.6 µs of CPU: 0.3 cores at 120,000/s. With blocks for 400,000/s it is 2.3 µs, or 0.9 cores.
+
+## Prototypes
+
+`benchmarks/state-layouts`, at commit "Compare authenticated layouts for 100 million rows". Each is a complete tree that is updated in place and keeps no version, so it is a lower bound.
+There are 100 million rows and 25 digests a second, at 240,000 updates or 60,000 inserts a second. The figures are µs of CPU for an operation, in three rounds on a shared Xeon guest (Emerald Rapids, 2.1 GHz, SHA-NI).
+
+| Layout | Accounts | Compressions | Memory | Random keys | Memory |
+|---|---|---|---|---|---|
+| Binary, leaves of 256 accounts, as in 0.5.0 | 2.89-2.92 | 39.6 | 0.7 GB | | |
+| Binary, leaves of 64 accounts or 24 rows | 2.42-2.49 | 22.9 | 0.8 GB | 3.57-3.62 | 2.4 GB |
+| **Four children,** the same leaves | 1.63-1.70 | 18.4 | 0.8 GB | 2.45-2.63 | 2.3 GB |
+| Four children, leaves of 16 | 1.60-1.65 | 15.4 | 1.0 GB | | |
+| Eight children | 1.50-1.53 | 18.7 | 0.8 GB | | |
+| Sixteen children | 1.46-1.55 | 21.5 | 0.8 GB | 2.40-2.48 | 2.2 GB |
+| A leaf for each row, like NOMT | 3.63-3.73 | 27.9 | 7.1 GB | 4.43-4.50 | 8.5 GB |
+| Like Jellyfish, without its store | 7.38-7.43 | 90.5 | 4.1 GB | 8.60-8.80 | 5.5 GB |
+| Twigs, like QMDB, with a flat array as the index | 1.43-1.46 | 15.5 | 5.2 GB | 2.37-2.43 | 7.6 GB |
+| Four children, with the leaves in RocksDB | 10.5-12.2 | 18.4 | A cache of 4 GB | 13.3-15.9 | The same |
+
+The guess was that twigs would hash far less, since they append. They do not: clearing the old entry's bit is a random update of a tree too.
+Eight and sixteen children are a tenth faster in this form, where siblings are adjacent. With copied paths each sibling is a cache miss. A leaf of random keys would also be between a sixteenth full and full,
+and a proof 2.5 times as large. With four children a branch is exactly one cache line.
+
+## Design
+
+[docs/internals/state.md](../docs/internals/state.md) describes the result. These were the other choices, on paper unless they have a figure.
+
+- **Copied paths, not an overlay.** A write set that other threads merge into the tree would take the copying off the execution thread. But every read and scan would have to merge several layers.
+- **Counted references, not the collector.** A snapshot that is promoted to the old generation would keep a copy of the state until a full collection. A weak reference remains for callers that never release.
+- **The latest version that has a replaced node lists it.** Freeing by the oldest version would let one download retain 400 MB a second.
+- **A bitmap, not free lists by size.** With random inserts all leaves grow through the sizes together, and would leave each list behind.
+- **A branch's hash covers its prefix,** so that a proof of absence needs no neighbouring leaf.
+- **No incremental snapshot.** At 120,000 transfers a second, two thirds of the leaves change in 7 s, and every chunk of 1 MiB in one block. A row-level increment is the log in another form.
+  So the state is written whole, in the background, when replay would cost as much.
+- **The quota needs an owner in each row.** Charging each signer its net growth drifts, because hooks and other members remove rows. Spreading those credits in proportion lets a member's permanent rows be forgiven.
+
+## Steps
+
+`StateBenchmark`, in µs of CPU for a transfer on all threads, with a digest after 4,800 transfers and a replica's compiler options. The machine had a load average of 50 to 100, which about doubles every figure, so each is one noisy run.
+
+| Step | A million accounts | On the execution thread | 100 million |
+|---|---|---|---|
+| Pages of version 5 | 2.0-2.3 | 2.0-2.3 | |
+| Trees, through `MemorySegment` | 5.3-5.6 | 2.3-2.6 | |
+| The same with the JVM's default options, for comparison | 2.9-3.0 | 1.1 | |
+| One constant segment for all memory | 4.8-6.9 | 2.2-3.2 | |
+| Raw addresses | 3.4-3.7 | 1.4-1.6 | 9.4-9.6 |
+| Huge pages for the slabs. Not kept | 4.1-4.3 | 1.7 | 12.7-13.9, at a higher load |
+| Overlapped misses for siblings and free lines; an access starts where its prefetch ended | 3.1-3.3 | 1.4 | SHA-256's share of the profile rose from 15% to about 22% |
+
+A replica compiles without uncommon traps and with five levels of inlining. The checks of `MemorySegment` then become several calls for each access. The commit "Keep the rows of version 6 in trees outside the heap" has that variant.
+Raw addresses need `sun.misc.Unsafe`, which a later JDK will remove. `NativeMemory` is the only class to change then.
