@@ -363,7 +363,7 @@ class GatewayInstructionTest {
       String proof = rebuilt.sendGet("tables/records/proof").body();
       assertThat(verifyFile(proof, "--json").parseJson().findValuesAsString("value"))
           .containsExactly("010203", "78");
-      assertThat(verifyFile(proof.replace("01020378", "01020379"), "--json").exitCode())
+      assertThat(verifyFile(proof.replace("0003010203", "0003010204"), "--json").exitCode())
           .isEqualTo(1);
       // Keys of another length must not show the table as empty.
       assertThat(verifyFile(proof.replaceAll("(_key\" : \")(..)", "$1$2$2"), "--json").exitCode())

@@ -24,6 +24,9 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
  * a second state machine is in memory.
  */
 public final class LogExecutor implements StateTransfer {
+  /** About a second, which is long beside the delays between replicas. */
+  private static final int COMMON_INTERVAL_BLOCKS = 32;
+
   private final Genesis genesis;
   private final LogStore log;
   private final ExecutionStore store;
@@ -42,6 +45,7 @@ public final class LogExecutor implements StateTransfer {
   private volatile long archivedHeight;
 
   private volatile @Nullable CertifiedState certifiedState;
+  private volatile @Nullable CertifiedState commonState;
   private volatile Consumer<@Nullable CertifiedState> stateListener = _ -> {};
 
   /**
@@ -126,11 +130,28 @@ public final class LogExecutor implements StateTransfer {
   /** A reader that fails to retain a state finds its successor, which is published first. */
   private void publishState(@Nullable CertifiedState state) {
     CertifiedState previous = certifiedState;
-    Checks.checkState(state == null || state.tryRetain(), "the certified state has been released");
-    certifiedState = state;
+    certifiedState = retainState(state);
     stateListener.accept(state);
-    if (previous != null) {
-      previous.release();
+    releaseState(previous);
+    CertifiedState previousCommon = commonState;
+    if (computeCommonInterval(state) != computeCommonInterval(previousCommon)) {
+      commonState = retainState(state);
+      releaseState(previousCommon);
+    }
+  }
+
+  private static long computeCommonInterval(@Nullable CertifiedState state) {
+    return state == null ? -1 : state.summary().block().height() / COMMON_INTERVAL_BLOCKS;
+  }
+
+  private static @Nullable CertifiedState retainState(@Nullable CertifiedState state) {
+    Checks.checkState(state == null || state.tryRetain(), "the certified state has been released");
+    return state;
+  }
+
+  private static void releaseState(@Nullable CertifiedState state) {
+    if (state != null) {
+      state.release();
     }
   }
 
@@ -213,6 +234,11 @@ public final class LogExecutor implements StateTransfer {
   @Override
   public @Nullable CertifiedState getCertifiedState() {
     return certifiedState;
+  }
+
+  @Override
+  public @Nullable CertifiedState getCommonState() {
+    return commonState;
   }
 
   @Override

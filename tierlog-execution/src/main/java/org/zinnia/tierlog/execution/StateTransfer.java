@@ -27,6 +27,14 @@ public interface StateTransfer {
   /** Returns the latest certified state that this replica holds, or null if there is none yet. */
   @Nullable CertifiedState getCertifiedState();
 
+  /**
+   * Returns a recent certified state that most replicas return at about the same time: the first of
+   * each interval of heights. It may have been released.
+   */
+  default @Nullable CertifiedState getCommonState() {
+    return null;
+  }
+
   /** Like {@link #getCertifiedState}, with a reference to its rows that the caller must release. */
   default @Nullable CertifiedState retainCertifiedState() {
     CertifiedState state;

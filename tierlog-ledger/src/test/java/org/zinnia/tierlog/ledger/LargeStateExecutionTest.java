@@ -115,7 +115,7 @@ class LargeStateExecutionTest {
     CertifiedState retained = executor.retainCertifiedState();
     List<Bytes> chunks = List.copyOf(retained.serializer().get());
 
-    executeBlocks(24, 1000);
+    executeBlocks(40, 1000);
 
     assertThat(retained.serializer().get()).isEqualTo(chunks);
     retained.release();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.zinnia.tierlog.core.message.OrderingMessage;
 import org.zinnia.tierlog.core.port.BlockContents;
@@ -40,6 +41,12 @@ final class SnapshotCluster {
   }
 
   SnapshotCluster(ClusterSpec spec, long seed, Predicate<Invariant> isChecked) {
+    this(spec, seed, isChecked, _ -> {});
+  }
+
+  /** {@code preparer} gets the cluster before any process starts. */
+  SnapshotCluster(
+      ClusterSpec spec, long seed, Predicate<Invariant> isChecked, Consumer<Cluster> preparer) {
     ClusterSpec filtered = spec;
     for (ClusterSpec.MachineSpec machine : spec.machines()) {
       if (machine.hooks().equals(ServerHooks.NONE)) {
@@ -50,6 +57,7 @@ final class SnapshotCluster {
       }
     }
     cluster = new Cluster(filtered, seed);
+    preparer.accept(cluster);
     invariants = Invariant.createSafetyInvariants(cluster).stream().filter(isChecked).toList();
     invariants.forEach(cluster::addObserver);
     cluster.getMachines().forEach(Machine::startProcess);

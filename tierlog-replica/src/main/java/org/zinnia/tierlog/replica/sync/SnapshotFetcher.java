@@ -2,6 +2,7 @@ package org.zinnia.tierlog.replica.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
@@ -37,7 +38,8 @@ import org.zinnia.tierlog.protocol.proof.EpochChain;
  * <p>It follows the boundaries from the replica's epoch, verifies a manifest under the last of
  * them, and downloads the state from the same source. Each range must arrive whole and in time, and
  * the size is bounded, so a faulty source can waste at most two timeouts for each range. Once a
- * failed source has cost a download, later ones can continue with other {@link StateHolders}.
+ * failed source has cost a download, later ones can continue with other {@link StateHolders}. A
+ * large state comes from all holders at once, through a {@link RangeWindow}.
  */
 public final class SnapshotFetcher {
   /**
@@ -55,6 +57,7 @@ public final class SnapshotFetcher {
   private static final int MAX_OVERDUE_ANSWERS = 2;
 
   private final StepClock clock;
+  private final Outbox outbox;
   private final ReplicaStore store;
   private final StateTransfer states;
   private final SyncOptions options;
@@ -82,6 +85,12 @@ public final class SnapshotFetcher {
   /** Whether a failed source has cost a part of a state since a snapshot was last installed. */
   private boolean hasLostDownload;
 
+  /** Whether a download from several sources has had a lie since a snapshot was last installed. */
+  private boolean needsOneSource;
+
+  /** When the source's outstanding range was requested. */
+  private long rangeRequestedMs;
+
   /** The late answers since a snapshot was last installed, unavailable or unnecessary. */
   private int overdueCount;
 
@@ -93,7 +102,8 @@ public final class SnapshotFetcher {
    *
    * @param cancelHeight the committed height at which the snapshot is no longer needed
    */
-  private record Download(SnapshotManifest manifest, ChunkAssembler chunks, long cancelHeight) {}
+  private record Download(
+      SnapshotManifest manifest, ChunkAssembler chunks, RangeWindow window, long cancelHeight) {}
 
   public SnapshotFetcher(
       StepClock clock,
@@ -106,6 +116,7 @@ public final class SnapshotFetcher {
       SyncOptions options) {
 
     this.clock = clock;
+    this.outbox = outbox;
     this.store = store;
     this.states = states;
     this.options = options;
@@ -183,6 +194,12 @@ public final class SnapshotFetcher {
     }
     if (download != null) {
       long offset = download.chunks().getByteCount();
+      if (download
+          .window()
+          .requestRanges(offset, holders.listHolders(download.manifest()), getWindowTimeoutMs())) {
+        return;
+      }
+      rangeRequestedMs = clock.getNowMs();
       int length =
           (int) Math.min(options.stateRangeBytes(), download.manifest().byteCount() - offset);
       sources.sendRequest(new StateRequest(download.manifest().getHeight(), offset, length));
@@ -261,6 +278,10 @@ public final class SnapshotFetcher {
         && timestampMs < clock.getWallClockMs() - TimeUnit.SECONDS.toMillis(retentionS);
   }
 
+  private long getWindowTimeoutMs() {
+    return verifiedEpoch.getParameters().blockTimeoutMs();
+  }
+
   private long getReplayTimeoutMs() {
     return (long) REPLAY_TIMEOUTS * verifiedEpoch.getParameters().blockTimeoutMs();
   }
@@ -301,21 +322,42 @@ public final class SnapshotFetcher {
   /** Returns the snapshot if this range completes it and it is still needed. */
   public @Nullable CertifiedSnapshot onRange(int sender, StateRange range) {
     Download current = download;
-    if (current == null || !range.request().equals(sources.getRequestTo(sender))) {
+    if (current == null) {
       return null;
+    }
+    if (!range.request().equals(sources.getRequestTo(sender))) {
+      current.window().onRange(sender, range);
+      return addWindowRanges(current);
     }
     if (range.bytes().getLength() != range.request().length()) {
       sources.skipSource();
       continueWithNextHolder();
       return null;
     }
+    if (2 * (clock.getNowMs() - rangeRequestedMs) <= getWindowTimeoutMs()) {
+      current.window().open();
+    }
+    return addRange(current, sender, range.bytes());
+  }
+
+  private @Nullable CertifiedSnapshot addWindowRanges(Download current) {
+    CertifiedSnapshot snapshot = null;
+    RangeWindow.Range range;
+    while (download != null && (range = current.window().takeRange()) != null) {
+      hasSeveralSources |= range.peer != downloadSource;
+      snapshot = addRange(current, range.peer, Objects.requireNonNull(range.bytes));
+    }
+    return snapshot;
+  }
+
+  private @Nullable CertifiedSnapshot addRange(Download current, int sender, Bytes bytes) {
     download = null;
     if (current.cancelHeight() <= store.getCommittedHeight()) {
       sources.skipSource();
       return null;
     }
     try {
-      current.chunks().addBytes(range.bytes());
+      current.chunks().addBytes(bytes);
       if (current.chunks().getByteCount() < current.manifest().byteCount()) {
         download = current;
         holders.onRangeReceived(sender, current.manifest());
@@ -326,6 +368,7 @@ public final class SnapshotFetcher {
       sources.acceptAnswer();
       overdueCount = 0;
       hasLostDownload = false;
+      needsOneSource = false;
       laterEpochExpiry.expire();
       replayEnd.restart(getReplayTimeoutMs());
       return snapshot;
@@ -333,6 +376,7 @@ public final class SnapshotFetcher {
       if (hasSeveralSources) {
         // The next download has one source, which is reported if it lies.
         hasLostDownload = false;
+        needsOneSource = true;
         sources.skipSource();
         return null;
       }
@@ -362,7 +406,15 @@ public final class SnapshotFetcher {
               new ChunkAssembler(
                   states.createChunkCheck(manifest.summary(), configuration),
                   states.openDownload(manifest.getHeight(), manifest.byteCount())),
+              new RangeWindow(clock, outbox, manifest, options.stateRangeBytes()),
               isFarAhead ? manifest.getHeight() : minHeight);
+      if (manifest.byteCount() >= RangeWindow.MIN_STATE_BYTES
+          && !needsOneSource
+          && !hasLostDownload) {
+        holders.addSpares(
+            new SnapshotRequest(verifiedEpoch.getNumber(), manifest.getHeight()),
+            sources.drawOtherPeers(StateHolders.MAX_SPARE_COUNT));
+      }
       sources.acceptPart();
     } else {
       sources.rejectSource(

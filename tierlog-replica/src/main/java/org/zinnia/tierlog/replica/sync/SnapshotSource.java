@@ -140,12 +140,12 @@ final class SnapshotSource {
   }
 
   private @Nullable Pin pinState(SnapshotRequest request) {
-    CertifiedState latest = states.retainCertifiedState();
+    CertifiedState latest = retainOfferedState(request);
     if (latest == null) {
       return null;
     }
     Pin fresh = new Pin(latest, clock.getNowMs());
-    boolean hasBlock = store.getContiguousHeight(fresh.getHeight() - 1) >= fresh.getHeight();
+    boolean hasBlock = hasBlock(fresh);
     // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
     long minAgeMs =
         (long) options.snapshotLagBlocks()
@@ -169,6 +169,27 @@ final class SnapshotSource {
     }
     pin.lastUseMs = clock.getNowMs();
     return pin;
+  }
+
+  private boolean hasBlock(Pin pin) {
+    return store.getContiguousHeight(pin.getHeight() - 1) >= pin.getHeight();
+  }
+
+  /** A large state is offered at a height that other peers offer too, so that all can send it. */
+  private @Nullable CertifiedState retainOfferedState(SnapshotRequest request) {
+    CertifiedState common = states.getCommonState();
+    Pin pin = common == null ? null : new Pin(common, 0);
+    if (common != null
+        && pin != null
+        && pin.satisfies(request)
+        && hasBlock(pin)
+        && common.tryRetain()) {
+      if (common.application().getEncodedBytes() >= RangeWindow.MIN_STATE_BYTES) {
+        return common;
+      }
+      common.release();
+    }
+    return states.retainCertifiedState();
   }
 
   private @Nullable LogTip findSpanBase(long height) {

@@ -53,6 +53,10 @@ final class StateHolders {
     offersByPeer.clear();
     failedPeers.clear();
     offersByPeer.put(source, StateId.NONE);
+    addSpares(request, spares);
+  }
+
+  void addSpares(SnapshotRequest request, List<Integer> spares) {
     for (int spare : spares) {
       offersByPeer.put(spare, StateId.NONE);
       outbox.send(spare, new PeerMessage.Sync(request));
@@ -79,7 +83,7 @@ final class StateHolders {
     return listHolders(manifest).stream().filter(peer -> !failedPeers.contains(peer)).findFirst();
   }
 
-  private List<Integer> listHolders(SnapshotManifest manifest) {
+  List<Integer> listHolders(SnapshotManifest manifest) {
     return offersByPeer.entrySet().stream()
         .filter(offer -> offer.getValue().equals(StateId.create(manifest)))
         .map(Map.Entry::getKey)
