@@ -122,7 +122,7 @@ final class FakeFeeds {
     totals.freeze();
     encoder
         .writeByte(StateProof.BRANCH_TAG)
-        .writeByte(StateProof.PAGE_TAG)
+        .writeByte(StateProof.LEAF_TAG)
         .writeBytes(totals.toBytes());
     for (int member = 0; member < MEMBER_COUNT; member++) {
       byte[] key = FeedBatch.createAccumulatorKey(member);

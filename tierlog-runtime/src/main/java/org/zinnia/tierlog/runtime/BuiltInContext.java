@@ -17,6 +17,9 @@ public interface BuiltInContext extends BlockContext {
   /** Returns the term that an instruction means if it names none. */
   long getUnnamedTerm();
 
+  /** Sets {@code count} consecutive keys to one number, in a call that is never rolled back. */
+  void fillLongs(Table table, long firstKey, int count, long value);
+
   /** Returns a row's value without a copy. It is valid until the next write. */
   @Nullable ByteBuffer viewValue(Table table, byte[] key);
 }

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
 import org.zinnia.tierlog.application.Table;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.state.RowLeaf;
 import org.zinnia.tierlog.runtime.state.MerkleState;
 
@@ -138,6 +139,13 @@ final class TransactionContext implements BuiltInContext, State {
     } else if (canRollBack) {
       undoLog.recordLong(table, key, previous);
     }
+  }
+
+  @Override
+  public void fillLongs(Table table, long firstKey, int count, long value) {
+    checkAccess(table);
+    Checks.checkState(!canRollBack, "fillLongs cannot be rolled back");
+    state.fillLongs(table, firstKey, count, value);
   }
 
   @Override

@@ -118,7 +118,8 @@ class LargeSnapshotTest {
       public Network decorateNetwork(Network network) {
         return (members, message) -> {
           if (!(message instanceof PeerMessage.Sync(StateRange range))
-              || range.request().length() == 1 || isInstalled) {
+              || range.request().length() == 1
+              || isInstalled) {
             network.multicast(members, message);
             return;
           }

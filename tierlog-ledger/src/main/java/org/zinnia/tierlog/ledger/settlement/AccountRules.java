@@ -32,7 +32,8 @@ final class AccountRules {
   }
 
   /** Creates the accounts that governance has given a member, unless they already exist. */
-  static void createOpeningAccounts(State state, int member, MemberInfo info) {
+  static void createOpeningAccounts(BuiltInContext context, int member, MemberInfo info) {
+    State state = context.getState();
     if (state.getLong(LedgerTables.MEMBERS, member, -1) >= 0) {
       return;
     }
@@ -41,9 +42,12 @@ final class AccountRules {
     int accountCount = Integer.parseInt(attributes.getOrDefault(MemberInfo.ACCOUNT_COUNT, "0"));
     long balance = Long.parseLong(attributes.getOrDefault(MemberInfo.OPENING_BALANCE, "0"));
     AccountRow account = new AccountRow(false, AccountRow.DEFAULT_CURRENCY, balance);
-    for (int index = 0; index < accountCount; index++) {
-      Balances.writeAccount(state, LedgerTables.createAccountKey(member, index), account);
-    }
+    // Such an account has no profile.
+    context.fillLongs(
+        LedgerTables.ACCOUNTS,
+        LedgerTables.createAccountKey(member, 0),
+        accountCount,
+        account.encodeAmount());
   }
 
   Outcome openAccount(BuiltInContext context, int signer, LedgerInstruction.OpenAccount open) {

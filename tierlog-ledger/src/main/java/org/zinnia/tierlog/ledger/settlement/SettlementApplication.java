@@ -84,7 +84,7 @@ final class SettlementApplication implements Application, FastPath {
   @Override
   public void applyConfiguration(BlockContext context) {
     for (int member = 0; member < members.size(); member++) {
-      AccountRules.createOpeningAccounts(context.getState(), member, members.get(member));
+      AccountRules.createOpeningAccounts((BuiltInContext) context, member, members.get(member));
     }
     CurrencyCode defaultCurrency = settings.getDefaultCurrency();
     if (defaultCurrency != null) {

@@ -3,6 +3,7 @@ package org.zinnia.tierlog.runtime.state;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
 import org.zinnia.tierlog.application.State;
@@ -39,6 +40,14 @@ public sealed interface MerkleState permits PagedState, TreeState {
   /** Like {@link #replaceValue}, with owners. Before protocol version 6 no row has one. */
   RowLeaf.@Nullable Entry replaceRow(
       Table table, byte[] key, byte @Nullable [] value, OwnerRule rule);
+
+  /** Sets {@code count} consecutive keys of 8 bytes to one number. New rows have no owner. */
+  default void fillLongs(Table table, long firstKey, int count, long value) {
+    byte[] encoded = LongCodec.encodeValue(value);
+    for (int index = 0; index < count; index++) {
+      replaceValue(table, LongCodec.encodeKey(firstKey + index), encoded);
+    }
+  }
 
   /** See {@link State#getLong}. */
   long getLong(Table table, long key, long defaultValue);

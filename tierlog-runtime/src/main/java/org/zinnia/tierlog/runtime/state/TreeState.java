@@ -140,6 +140,30 @@ final class TreeState implements MerkleState {
     return previous;
   }
 
+  /** Builds a subtree at once from each run of new keys that differ only in the last byte. */
+  @Override
+  public void fillLongs(Table table, long firstKey, int count, long value) {
+    byte[] encoded = LongCodec.encodeValue(value);
+    for (int done = 0; done < count; ) {
+      long key = firstKey + done;
+      int runLength = Math.min(count - done, 256 - ((int) key & 0xFF));
+      done += runLength;
+      byte[] prefix = Arrays.copyOf(LongCodec.encodeKey(key), Long.BYTES - 1);
+      if (!listRows(Query.selectPrefix(table, prefix), 1).isEmpty()
+          || table.keyBytes() != Long.BYTES) {
+        MerkleState.super.fillLongs(table, key, runLength, value);
+        continue;
+      }
+      List<RowLeaf.Entry> entries = new ArrayList<>(runLength);
+      for (int index = 0; index < runLength; index++) {
+        byte[] rowKey = Arrays.copyOf(prefix, Long.BYTES);
+        rowKey[Long.BYTES - 1] = (byte) (key + index);
+        entries.add(new RowLeaf.Entry(rowKey, encoded, RowLeaf.NO_OWNER));
+      }
+      insertEntries(table.id(), entries);
+    }
+  }
+
   /** See {@link TreeEditor#insertEntries}. */
   void insertEntries(int tableId, List<RowLeaf.Entry> entries) {
     byte[] firstKey = entries.getFirst().key();

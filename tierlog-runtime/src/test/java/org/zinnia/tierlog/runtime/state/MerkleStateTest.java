@@ -259,6 +259,26 @@ class MerkleStateTest {
   }
 
   @Test
+  void fillingKeysEqualsWritingEachOfThem() {
+    Random random = new Random(1);
+    MerkleState filled = StateSnapshot.EMPTY.openState(protocolVersion);
+    MerkleState written = StateSnapshot.EMPTY.openState(protocolVersion);
+    for (int round = 0; round < 200; round++) {
+      long firstKey = random.nextInt(-20_000, 20_000);
+      int count = random.nextInt(1 << random.nextInt(11));
+      long value = random.nextLong() >> random.nextInt(32);
+
+      filled.fillLongs(NUMBERS, firstKey, count, value);
+
+      for (long key = firstKey; key < firstKey + count; key++) {
+        written.replaceValue(NUMBERS, LongCodec.encodeKey(key), LongCodec.encodeValue(value));
+      }
+      assertThat(filled.createSnapshot().getDigest())
+          .isEqualTo(written.createSnapshot().getDigest());
+    }
+  }
+
+  @Test
   void aSnapshotCountsOnlyThePagesThatChanged() {
     MerkleState state = createNumbers(100_000, 6).openState(protocolVersion);
 

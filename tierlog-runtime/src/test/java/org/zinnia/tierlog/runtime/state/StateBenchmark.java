@@ -6,7 +6,6 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.SplittableRandom;
-import org.zinnia.tierlog.application.LongCodec;
 import org.zinnia.tierlog.application.Table;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 
@@ -90,9 +89,8 @@ public final class StateBenchmark {
   }
 
   private void createAccounts() {
-    for (int row = 0; row < rowCount; row++) {
-      state.replaceValue(
-          ACCOUNTS, LongCodec.encodeKey(createKey(row)), LongCodec.encodeValue(1 << 30));
+    for (long member = 0; member <= MEMBER_COUNT; member++) {
+      state.fillLongs(ACCOUNTS, member << Integer.SIZE, rowCount / MEMBER_COUNT, 1 << 30);
     }
     endBlock();
   }
