@@ -48,7 +48,8 @@ class AgentRulesTest {
     return new ApplicationTester(
         new SettlementFactory(protocolVersion),
         createConfiguration(Map.of("agents.1", "B", "agents.2", "C=1")),
-        Duration.ofMinutes(2));
+        Duration.ofMinutes(2),
+        protocolVersion);
   }
 
   private static ApplicationConfiguration createConfiguration(Map<String, String> otherSettings) {

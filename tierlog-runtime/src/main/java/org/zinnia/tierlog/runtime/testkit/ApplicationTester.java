@@ -15,6 +15,7 @@ import org.zinnia.tierlog.application.ApplicationFactory;
 import org.zinnia.tierlog.application.Instruction;
 import org.zinnia.tierlog.application.Query;
 import org.zinnia.tierlog.application.Row;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.crypto.Hash;
@@ -46,6 +47,7 @@ public final class ApplicationTester {
 
   private final ApplicationFactory factory;
   private final Duration stepTimeout;
+  private final int protocolVersion;
   private final List<RuntimeException> exceptions = new ArrayList<>();
   private final ApplicationRuntime runtime;
   private ApplicationConfiguration configuration;
@@ -56,12 +58,26 @@ public final class ApplicationTester {
   /** Applies {@code configuration} as the genesis. A step fails after {@code stepTimeout}. */
   public ApplicationTester(
       ApplicationFactory factory, ApplicationConfiguration configuration, Duration stepTimeout) {
+    this(factory, configuration, stepTimeout, ProtocolVersion.LATEST);
+  }
+
+  /** Applies the rules and the state's format of {@code protocolVersion} instead of the latest. */
+  public ApplicationTester(
+      ApplicationFactory factory,
+      ApplicationConfiguration configuration,
+      Duration stepTimeout,
+      int protocolVersion) {
+    this.protocolVersion = protocolVersion;
     this.factory = factory;
     this.stepTimeout = stepTimeout;
     this.configuration = configuration;
     this.runtime =
         new ApplicationRuntime(
-            factory, configuration, snapshot, (_, exception) -> exceptions.add(exception));
+            factory,
+            configuration,
+            protocolVersion,
+            snapshot,
+            (_, exception) -> exceptions.add(exception));
     applyConfiguration(configuration);
   }
 
@@ -132,10 +148,10 @@ public final class ApplicationTester {
 
   private static StepResult finishStep(
       ApplicationRuntime target, byte[] codes, List<FeedLeaf> events) {
+    StateSnapshot result = target.createSnapshot();
+    result.release();
     return new StepResult(
-        Bytes.wrap(codes),
-        events.stream().map(FeedLeaf::batch).toList(),
-        target.createSnapshot().getDigest());
+        Bytes.wrap(codes), events.stream().map(FeedLeaf::batch).toList(), result.getDigest());
   }
 
   private StepResult runTwice(String stepName, Function<ApplicationRuntime, StepResult> step) {
@@ -143,7 +159,9 @@ public final class ApplicationTester {
         StateSnapshot.loadChunks(snapshot.listChunks().iterator(), snapshot.getDigest());
     StepResult result = runStep(runtime, step);
     StepResult repeated =
-        runStep(new ApplicationRuntime(factory, configuration, stored, (_, _) -> {}), step);
+        runStep(
+            new ApplicationRuntime(factory, configuration, protocolVersion, stored, (_, _) -> {}),
+            step);
     if (!result.equals(repeated)) {
       throw new NonDeterminismError(
           "%s at log size %d differs after a restart, in %s"
