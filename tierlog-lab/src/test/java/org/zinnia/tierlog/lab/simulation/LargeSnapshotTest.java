@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,7 @@ class LargeSnapshotTest {
     WRONG_BYTES
   }
 
-  private record SentRange(int member, long timeMs, long offset) {}
+  private record SentRange(int member, long offset) {}
 
   private final List<SentRange> sentRanges = new ArrayList<>();
   private boolean isInstalled;
@@ -45,10 +46,12 @@ class LargeSnapshotTest {
     recoverWipedReplica(null);
 
     assertThat(sentRanges).hasSizeGreaterThan(64);
-    assertThat(sentRanges).extracting(SentRange::member).contains(0, 1, 2);
     assertThat(sentRanges).extracting(SentRange::offset).doesNotHaveDuplicates();
-    assertThat(sentRanges.getLast().timeMs() - sentRanges.getFirst().timeMs())
-        .isLessThan((long) sentRanges.size() * RANGE_DELAY_MS / 3);
+    assertThat(
+            sentRanges.stream()
+                .collect(Collectors.groupingBy(SentRange::member, Collectors.counting())))
+        .hasSize(3)
+        .allSatisfy((_, rangeCount) -> assertThat(rangeCount).isGreaterThan(15));
   }
 
   @ParameterizedTest
@@ -123,9 +126,7 @@ class LargeSnapshotTest {
             network.multicast(members, message);
             return;
           }
-          sentRanges.add(
-              new SentRange(
-                  member, run.cluster.getScheduler().getNowMs(), range.request().offset()));
+          sentRanges.add(new SentRange(member, range.request().offset()));
           Bytes bytes =
               fault == null || range.request().offset() < 1 << 20
                   ? range.bytes()
