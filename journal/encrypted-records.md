@@ -50,3 +50,19 @@ Under version 5 the new gateway writes the old format, so gateways are restarted
 
 Accounts, amounts, sizes, a jar's payload, the random prefix of a gap, and a cutoff, which is the time of some dated key. The SDK submits the bytes that it is given, so a program must call `RecordCipher` itself:
 encryption is random, and the SDK's retries compare bytes. `submit` encrypts by default, and compares the decrypted winner on a retry.
+
+## Cost
+
+The target was 80% of the rate of release 0.5.0, for JSON batches of 100 payments with attachments of 313 B.
+
+| Measurement | 0.5.0 | With encryption |
+|---|---|---|
+| Open loop at 30,000/s into a gateway on one core, on a quiet 32-core machine: payments/s in three alternating runs | 13,088, 19,613, 16,329 | 9,079, 11,528, 13,140 |
+| After the change below: 200 callers in a closed loop, a gateway on two of the four cores that also run four replicas, on a busy machine: payments/s in three alternating runs | 39,593, 27,113, 37,320 | 34,733, 26,306, 30,566 |
+| The gateway's CPU time for each payment in those runs, µs | 39, 49, 38 | 48, 56, 46 |
+
+That first measurement was a wrong choice: it offers twice the capacity, so the core mostly refuses retries, and any added cost is amplified. It does show that a gateway under a storm of retries keeps only 70% of its earlier goodput.
+A profile put encryption at 17% of the Java samples, a quarter of it in expanding AES keys. Each content key now keeps its own ciphers. The rest is the 56% more bytes to copy, hash and send.
+
+The closed loop keeps 82 to 97% of the rate in each pair, and 82% by the medians. That is close to the target and noisy, and **still has to be repeated on a quiet machine.** The profile is flat beyond the encryption:
+parsing JSON takes 15%, and the callers' log lines 7%.
