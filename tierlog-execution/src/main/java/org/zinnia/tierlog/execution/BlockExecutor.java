@@ -332,7 +332,7 @@ public final class BlockExecutor {
   }
 
   private ExecutionSnapshot publishSnapshot(ExecutionSnapshot snapshot) {
-    uncertifiedStates.addSnapshot(snapshot);
+    uncertifiedStates.addSnapshot(snapshot, state.getProtocolVersion());
     summaryListener.accept(snapshot.summary());
     return snapshot;
   }

@@ -116,6 +116,10 @@ public final class ExecutionState {
     return new HashedOutcomes(blockOutcomes.codes(), leaf);
   }
 
+  int getProtocolVersion() {
+    return configuration.version();
+  }
+
   /** Returns the events of the last executed block. */
   List<FeedLeaf> getEvents() {
     return events;

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 
 /**
@@ -26,6 +27,12 @@ final class UncertifiedStates {
    * they differ by at most this much.
    */
   private static final long MAX_RETAINED_BYTES = 768L << 20;
+
+  /**
+   * From {@link ProtocolVersion#ROW_TREES} on, the rows are outside the heap, and the lag limit
+   * spans more states.
+   */
+  private static final long MAX_RETAINED_TREE_BYTES = 2 * MAX_RETAINED_BYTES;
 
   private static final int MAX_DIGESTS = 1024;
 
@@ -52,12 +59,13 @@ final class UncertifiedStates {
     firstSkippedHeight = 0;
   }
 
-  void addSnapshot(ExecutionSnapshot snapshot) {
+  void addSnapshot(ExecutionSnapshot snapshot, int protocolVersion) {
+    long maxBytes =
+        protocolVersion < ProtocolVersion.ROW_TREES ? MAX_RETAINED_BYTES : MAX_RETAINED_TREE_BYTES;
     if (digests.size() < MAX_DIGESTS) {
       digests.put(snapshot.getHeight(), snapshot.summary().computeDigest());
       if (snapshots.size() < MIN_SNAPSHOTS
-          || computeRetainedBytes() + snapshot.application().getChangedBytes()
-              <= MAX_RETAINED_BYTES) {
+          || computeRetainedBytes() + snapshot.application().getChangedBytes() <= maxBytes) {
         snapshot.retain();
         snapshots.put(snapshot.getHeight(), snapshot);
       }

@@ -58,7 +58,7 @@ class BlockRunnerTest implements BlockRunner {
 
     while (executor.executeNextBlock()) {}
 
-    assertThat(snapshotHeights).containsExactly((long) StateSummary.INTERVAL_BLOCKS);
+    assertThat(snapshotHeights).containsExactly(1L, 2L, 3L, 4L);
   }
 
   /** Bug 1241. */
@@ -67,12 +67,12 @@ class BlockRunnerTest implements BlockRunner {
     commitBlocks();
     firstDeferredHeight = 2;
     while (executor.executeNextBlock()) {}
-    assertThat(snapshotHeights).isEmpty();
+    assertThat(snapshotHeights).containsExactly(1L);
 
     firstDeferredHeight = Long.MAX_VALUE;
     while (executor.executeNextBlock()) {}
 
-    assertThat(snapshotHeights).hasSize(1);
+    assertThat(snapshotHeights).containsExactly(1L, 2L, 3L, 4L);
   }
 
   /** Bug 1300: a backfilled block that exhausted the heap was not guarded. */

@@ -10,6 +10,7 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
 import org.zinnia.tierlog.protocol.cluster.Member;
 import org.zinnia.tierlog.protocol.cluster.Parameters;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.codec.Decoder;
 import org.zinnia.tierlog.protocol.codec.Encoder;
@@ -44,13 +45,22 @@ public final class LedgerCluster {
   }
 
   public LedgerCluster(int accountsPerMember, long openingBalance, ApplicationSpec application) {
+    this(accountsPerMember, openingBalance, application, ProtocolVersion.LATEST);
+  }
+
+  public LedgerCluster(
+      int accountsPerMember,
+      long openingBalance,
+      ApplicationSpec application,
+      int protocolVersion) {
     List<Member> members =
         IntStream.range(0, MEMBER_COUNT)
             .mapToObj(id -> createMember(id, accountsPerMember, openingBalance))
             .toList();
     epoch =
         Epoch.createFirst(
-            new Genesis("test", Hash.ZERO, 1, Parameters.derive(100, 2, 1), members)
+            new Genesis(
+                    "test", Hash.ZERO, 1, Parameters.derive(100, 2, 1), members, protocolVersion)
                 .withApplication(application),
             CRYPTO);
   }

@@ -15,9 +15,13 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.execution.BlockExecutor;
 import org.zinnia.tierlog.execution.CertifiedState;
+import org.zinnia.tierlog.protocol.cluster.ApplicationSpec;
 import org.zinnia.tierlog.protocol.cluster.Genesis;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.ledger.BlockOutcomes;
@@ -30,20 +34,41 @@ import org.zinnia.tierlog.protocol.proof.BlockOutcomesProof;
 import org.zinnia.tierlog.storage.memory.MemoryDisk;
 
 /** Tests {@link BlockExecutor} with the real ledger on a real store. */
+@ParameterizedClass
+@ValueSource(ints = {ProtocolVersion.BLOCK_SUMMARIES - 1, ProtocolVersion.LATEST})
 class LedgerExecutionTest {
-  private static final LedgerCluster CLUSTER = new LedgerCluster(100, 10_000);
   private static final Bytes PAYMENT = encodeTransfer("0:0", "1:0", 1);
 
   /** Passes the executor's snapshot interval, with the blocks that certify that state. */
   private static final int LONG_LOG_BLOCKS = 540;
 
+  private final LedgerCluster cluster;
+
+  /** The distance between two summaries, while blocks are small and certification keeps up. */
+  private final int intervalBlocks;
+
   private MemoryDisk disk = new MemoryDisk();
-  private final ScriptedLog log = new ScriptedLog(CLUSTER.getEpoch(), disk);
+  private final ScriptedLog log;
   private final List<StateSummary> summaries = new ArrayList<>();
-  private BlockExecutor executor = createExecutor();
+  private BlockExecutor executor;
+
+  LedgerExecutionTest(int protocolVersion) {
+    cluster = new LedgerCluster(100, 10_000, ApplicationSpec.DEFAULT, protocolVersion);
+    intervalBlocks =
+        protocolVersion < ProtocolVersion.BLOCK_SUMMARIES ? StateSummary.INTERVAL_BLOCKS : 1;
+    log = new ScriptedLog(cluster.getEpoch(), disk);
+    executor = createExecutor();
+  }
+
+  private StateSummary getSummary(long height) {
+    return summaries.stream()
+        .filter(summary -> summary.block().height() == height)
+        .findFirst()
+        .orElseThrow();
+  }
 
   private BlockExecutor createExecutor() {
-    Genesis genesis = CLUSTER.getGenesis();
+    Genesis genesis = cluster.getGenesis();
     return new BlockExecutor(
         genesis, 0, log.getStore(), log.getStore(), new SettlementLedger(genesis), summaries::add);
   }
@@ -64,7 +89,7 @@ class LedgerExecutionTest {
   private void orderPayments(int blockCount, boolean certifies) {
     for (int i = 0; i < blockCount; i++) {
       Bundle bundle =
-          CLUSTER.signBundle(0, log.getStore().getNextSequence(new StreamId(0, 0)), PAYMENT);
+          cluster.signBundle(0, log.getStore().getNextSequence(new StreamId(0, 0)), PAYMENT);
       log.commitBlock(
           List.of(bundle), certifies && !summaries.isEmpty() ? summaries.getLast() : null, true);
       executeAllBlocks();
@@ -84,35 +109,48 @@ class LedgerExecutionTest {
 
     assertThat(summaries)
         .extracting(StateSummary::block)
-        .containsExactly(
-            log.getStore().readBlock(4).proposal().getRef(),
-            log.getStore().readBlock(8).proposal().getRef());
+        .isEqualTo(
+            IntStream.rangeClosed(1, 9)
+                .filter(height -> height % intervalBlocks == 0)
+                .mapToObj(height -> log.getStore().readBlock(height).proposal().getRef())
+                .toList());
     assertThat(executor.getCertifiedState()).isNull();
   }
 
   @Test
-  void largeBlocksShareASummaryWhileTheirStatesAreUncertified() {
+  void largeBlocksShareASummary() {
     Bytes[] payments = Collections.nCopies(1000, PAYMENT).toArray(Bytes[]::new);
+    int bundleCount = intervalBlocks == 1 ? 4 : 1;
     for (int index = 0; index < 20; index++) {
-      Bundle bundle = CLUSTER.signBundle(0, (long) index * payments.length, payments);
-      log.commitBlock(List.of(bundle), summaries.isEmpty() ? null : summaries.getFirst(), true);
+      long sequence = (long) index * payments.length;
+      List<Bundle> bundles =
+          IntStream.range(0, bundleCount)
+              .mapToObj(member -> cluster.signBundle(member, sequence, payments))
+              .toList();
+      log.commitBlock(bundles, summaries.isEmpty() ? null : summaries.getFirst(), true);
       executeAllBlocks();
     }
     orderPayments(8, false);
 
     assertThat(summaries)
         .map(summary -> summary.block().height())
-        .containsExactly(4L, 8L, 12L, 24L, 28L);
+        .isEqualTo(
+            intervalBlocks == 1
+                ? LongStream.rangeClosed(1, 28)
+                    .filter(height -> height > 20 || height % 2 == 0)
+                    .boxed()
+                    .toList()
+                : List.of(4L, 8L, 12L, 24L, 28L));
   }
 
   @Test
   void outcomesFollowLogIndexesAndOmitSkippedDuplicates() {
     Bytes unfunded = encodeTransfer("0:0", "1:0", 1_000_000);
-    log.commitBlock(CLUSTER.signBundle(0, 0, PAYMENT));
+    log.commitBlock(cluster.signBundle(0, 0, PAYMENT));
     log.commitBlock();
     log.commitBlock(
-        CLUSTER.signBundle(2, 0, PAYMENT, Bytes.EMPTY),
-        CLUSTER.signBundle(0, 0, PAYMENT, unfunded, PAYMENT));
+        cluster.signBundle(2, 0, PAYMENT, Bytes.EMPTY),
+        cluster.signBundle(0, 0, PAYMENT, unfunded, PAYMENT));
     log.commitBlock();
     executeAllBlocks();
     certifyState(summaries.getLast(), true);
@@ -140,16 +178,16 @@ class LedgerExecutionTest {
     IntStream.range(0, 4).forEach(_ -> log.commitBlock());
     orderPayments(4, false);
 
-    assertThat(summaries.get(1).streamsDigest())
-        .isEqualTo(summaries.get(0).streamsDigest())
-        .isNotEqualTo(summaries.get(2).streamsDigest());
+    assertThat(getSummary(8).streamsDigest())
+        .isEqualTo(getSummary(4).streamsDigest())
+        .isNotEqualTo(getSummary(12).streamsDigest());
   }
 
   @Test
   void certifiedStateIsTheOneThatTheCheckpointNamesAndNotTheLatest() {
     orderPayments(13, false);
 
-    certifyState(summaries.get(1), true);
+    certifyState(getSummary(8), true);
 
     CertifiedState state = executor.getCertifiedState();
     assertThat(state.certificate().checkpoint().stateDigest())
@@ -165,16 +203,15 @@ class LedgerExecutionTest {
     IntStream.range(0, 64).forEach(_ -> log.commitBlock());
     executeAllBlocks();
 
-    certifyState(summaries.getLast(), true);
+    StateSummary latest = summaries.getLast();
+    certifyState(latest, true);
 
-    assertThat(executor.getCertifiedState())
-        .extracting(CertifiedState::summary)
-        .isEqualTo(summaries.getLast());
+    assertThat(executor.getCertifiedState()).extracting(CertifiedState::summary).isEqualTo(latest);
   }
 
   @Test
   void theLatestStateWithinTheLagLimitIsServedIfStatesDifferBy32Mib() {
-    Genesis genesis = CLUSTER.getGenesis();
+    Genesis genesis = cluster.getGenesis();
     executor =
         new BlockExecutor(
             genesis,
@@ -184,11 +221,10 @@ class LedgerExecutionTest {
             new ScaledStateMachine(new SettlementLedger(genesis), 32L << 20),
             summaries::add);
     orderPayments(60, false);
-    certifyState(summaries.getLast(), true);
+    StateSummary latest = summaries.getLast();
+    certifyState(latest, true);
 
-    assertThat(executor.getCertifiedState())
-        .extracting(CertifiedState::summary)
-        .isEqualTo(summaries.getLast());
+    assertThat(executor.getCertifiedState()).extracting(CertifiedState::summary).isEqualTo(latest);
   }
 
   @Test
@@ -267,8 +303,8 @@ class LedgerExecutionTest {
     log.openStore(disk);
     restartExecutor();
 
-    log.commitBlock(CLUSTER.signBundle(0, 0, PAYMENT));
-    log.commitBlock(CLUSTER.signBundle(0, LONG_LOG_BLOCKS - 1, PAYMENT, PAYMENT));
+    log.commitBlock(cluster.signBundle(0, 0, PAYMENT));
+    log.commitBlock(cluster.signBundle(0, LONG_LOG_BLOCKS - 1, PAYMENT, PAYMENT));
     log.commitBlock();
     log.commitBlock();
     executeAllBlocks();
@@ -280,7 +316,7 @@ class LedgerExecutionTest {
 
   @Test
   void blockThatRepeatsASequenceStopsExecution() {
-    Bundle bundle = CLUSTER.signBundle(0, 0, PAYMENT);
+    Bundle bundle = cluster.signBundle(0, 0, PAYMENT);
     log.commitBlock(bundle, bundle);
 
     assertThatThrownBy(this::executeAllBlocks).hasMessageContaining("starts at sequence 0");
@@ -349,7 +385,7 @@ class LedgerExecutionTest {
                   .computeOutcomeRoot())
           .isEqualTo(expected.outcomeRoot());
     }
-    assertThat(resumeHeights).containsExactlyInAnyOrder(4L, 512L);
+    assertThat(resumeHeights).containsExactlyInAnyOrder((long) intervalBlocks, 512L);
   }
 
   private boolean executeUntilDiskFails() {
