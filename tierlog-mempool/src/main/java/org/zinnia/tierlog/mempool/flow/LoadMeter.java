@@ -34,8 +34,10 @@ public final class LoadMeter {
   /** The lanes in use are then those of this multiple, which is about the rate of the drain. */
   private static final double BACKLOG_LANE_FACTOR = 4;
 
-  // A gap of this many target delays between orders is an outage, and its backlog lasts this many.
-  private static final int OUTAGE_TARGET_DELAYS = 2;
+  /** A gap of this many target delays between orders is an outage. */
+  public static final int OUTAGE_TARGET_DELAYS = 2;
+
+  /** Its backlog is assumed to last this many. */
   private static final int BACKLOG_TARGET_DELAYS = 4;
 
   /** The time constants of the recent and of the usual load, in target delays. */

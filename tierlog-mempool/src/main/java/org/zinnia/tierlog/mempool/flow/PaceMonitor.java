@@ -42,12 +42,18 @@ public final class PaceMonitor {
   private List<Integer> validators = List.of();
   private int nextPeerIndex;
 
+ /** A peer whose last answer is older is silent. */
+ private long minAnsweredMs;
+
   private static final class Peer {
     final int member;
     long minRoundTripMs;
-    long roundTripMs;
+ long growthMs;
     int queueDelayUs;
     long answeredMs = Long.MIN_VALUE;
+
+ /** When its last silence ended. Earlier probes have waited for the outage to end. */
+ long resumedMs;
 
     Peer(int member, int maxRoundTripMs) {
       this.member = member;
@@ -56,7 +62,7 @@ public final class PaceMonitor {
 
     long computePaceMs(Timing timing) {
       return Math.max(
-          roundTripMs - minRoundTripMs - timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR,
+          growthMs - timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR,
           convertQueueDelay(queueDelayUs));
     }
   }
@@ -80,7 +86,7 @@ public final class PaceMonitor {
     }
     // Silence is no delay, or an outage would slow down its own recovery. After a cold start no
     // peer has answered yet, so this replica's queue stands in for a silent one's.
-    long minAnsweredMs = clock.getNowMs() - 2L * SAMPLE_SIZE * intervalMs;
+    minAnsweredMs = clock.getNowMs() - 2L * SAMPLE_SIZE * intervalMs;
     long[] pacesMs =
         peers.stream()
             .mapToLong(
@@ -116,8 +122,10 @@ public final class PaceMonitor {
     }
     for (Peer peer : peers) {
       if (peer.member == sender && probe.sentMs() <= clock.getNowMs()) {
-        peer.roundTripMs = clock.getNowMs() - probe.sentMs();
-        peer.minRoundTripMs = Math.min(peer.minRoundTripMs, peer.roundTripMs);
+        long roundTripMs = clock.getNowMs() - probe.sentMs();
+ peer.resumedMs = peer.answeredMs < minAnsweredMs ? clock.getNowMs() : peer.resumedMs;
+ peer.minRoundTripMs = Math.min(peer.minRoundTripMs, roundTripMs);
+ peer.growthMs = probe.sentMs() < peer.resumedMs ? 0 : roundTripMs - peer.minRoundTripMs;
         peer.queueDelayUs = probe.queueDelayUs();
         peer.answeredMs = clock.getNowMs();
       }

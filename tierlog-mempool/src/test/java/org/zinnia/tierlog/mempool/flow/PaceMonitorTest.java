@@ -89,6 +89,17 @@ class PaceMonitorTest {
     assertThat(clock.getPaceMs()).isEqualTo(120);
   }
 
+  @Test
+  void probesThatAnOutageHasHeldDoNotRaiseThePace() {
+    long endMs = clock.getNowMs() + 10_000;
+    roundTripsMs = _ -> USUAL_ROUND_TRIP_MS + (int) Math.max(0, endMs - clock.getNowMs());
+
+    for (int step = 0; step < 120; step++) {
+      runFor(100);
+      assertThat(clock.getPaceMs()).isZero();
+    }
+  }
+
   private void answerProbe(Collection<Integer> members, PeerMessage message) {
     Probe probe = (Probe) message;
     for (int member : members) {
