@@ -49,7 +49,8 @@ final class LaneSelector {
   private final List<Lane> lanes;
   private final LoadMeter load;
   private final LogProgress progress;
-  private final PeerSelector peers;
+  private final PendingStreams streams;
+ private final PeerSelector peers;
   private final Map<Integer, Long> sampleTimesMs = new HashMap<>();
   private final BooleanSupplier isThrottled;
   private List<Lane> activeLanes;
@@ -63,7 +64,8 @@ final class LaneSelector {
       List<Lane> lanes,
       LoadMeter load,
       LogProgress progress,
-      BooleanSupplier isThrottled) {
+      PendingStreams streams,
+ BooleanSupplier isThrottled) {
     this.clock = clock;
     this.random = random;
     this.epoch = epoch;
@@ -71,6 +73,7 @@ final class LaneSelector {
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
+ this.streams = streams;
     this.isThrottled = isThrottled;
     this.peers =
         new PeerSelector(
@@ -136,17 +139,24 @@ final class LaneSelector {
     Lane home = getHomeLane(stream);
     return isGood(home) || (goodLanes.isEmpty() && !home.isSuspended())
         ? home
-        : chooseOtherLane(home);
+        : chooseOtherLane(stream, home);
   }
 
   /**
    * Draws a good lane, or else the least bad. It is {@code current} if all others are suspended.
    */
-  Lane chooseOtherLane(Lane current) {
-    return drawBestLane(lanes, current);
+  Lane chooseOtherLane(StreamId stream, Lane current) {
+ return drawBestLane(stream, lanes, current);
   }
 
-  private Lane drawBestLane(List<Lane> candidates, Lane current) {
+  /** A member has one share of a lane, so a second stream there would drain half as fast. */
+  private long countOtherStreams(StreamId stream, Lane lane) {
+    return streams.getStreams(stream.member()).stream()
+        .filter(other -> !other.getId().equals(stream) && other.getNextLane() == lane.getIndex())
+        .count();
+  }
+
+  private Lane drawBestLane(StreamId stream, List<Lane> candidates, Lane current) {
     List<Lane> shuffled = new ArrayList<>(candidates);
     Collections.shuffle(shuffled, random);
     return Collections.min(
@@ -160,7 +170,7 @@ final class LaneSelector {
                     Math.max(lane.getWaitingMs(), lane.getSilenceMs())
                         > load.getTiming().minHedgeDelayMs())
             .thenComparing(lane -> !goodLanes.contains(lane))
-            .thenComparing(lane -> !isActive(lane)));
+            .thenComparing(lane -> !isActive(lane)).thenComparingLong(lane -> countOtherStreams(stream, lane)));
   }
 
   /**
@@ -178,7 +188,8 @@ final class LaneSelector {
         lanes.stream()
             .filter(
                 lane -> !lane.equals(current) && (isThrottled ? !isFailing(lane) : isGood(lane)))
-            .filter(
+.filter(lane -> !isThrottled || !isGood(current) || countOtherStreams(stream, lane) <= countOtherStreams(stream, current))
+.filter(
                 lane ->
                     (isThrottled && isNearlyIdle(lane))
                         || (hasSpareCredit.test(lane) && getLatencyMs(lane) <= maxLatencyMs))
@@ -189,7 +200,7 @@ final class LaneSelector {
     }
     return candidates.isEmpty() || (isGood(current) && !isThrottled)
         ? Optional.empty()
-        : Optional.of(drawBestLane(candidates, current));
+        : Optional.of(drawBestLane(stream, candidates, current));
   }
 
   void recordLatency(int lane, long latencyMs) {

@@ -176,8 +176,9 @@ final class PendingStream {
     return nextLane.isPresent();
   }
 
-  int getNextLane() {
-    return nextLane.orElseThrow();
+  /** Returns the lane that the stream moves to, or else its own. */
+ int getNextLane() {
+ return nextLane.orElse(lane);
   }
 
   boolean hasSendableBundle() {

@@ -57,7 +57,8 @@ final class StreamRouter {
       LoadMeter load,
       LogProgress progress,
       StreamCounters counters,
-      CreditSender sender) {
+      PendingStreams streams,
+ CreditSender sender) {
     this.clock = clock;
     this.outbox = outbox;
     this.random = random;
@@ -67,7 +68,7 @@ final class StreamRouter {
     this.counters = counters;
     this.sender = sender;
     this.selector =
-        new LaneSelector(clock, random, epoch, lanes, load, progress, sender::hasThrottledMember);
+        new LaneSelector(clock, random, epoch, lanes, load, progress, streams, sender::hasThrottledMember);
     this.timer = new HedgeTimer(clock, lanes, load, progress, sender, selector);
   }
 
@@ -88,10 +89,9 @@ final class StreamRouter {
     assignLane(stream, selector.chooseLane(stream.getId()));
   }
 
-  /**
-   * Has the stream send again what its lane's batches lack. One without a batch may use a spare.
-   */
-  void restartStreams(List<PendingStream> streams) {
+  /** Ends an outage, for which no lane is to blame. A stream sends again what its lane's batches lack, or returns home if it is in none. */
+ void restartStreams(List<PendingStream> streams) {
+ lanes.forEach(selector::resetLane);
     selector.rankLanes();
     for (PendingStream stream : streams) {
       assignLane(
@@ -117,7 +117,7 @@ final class StreamRouter {
     selector.resetLane(lane);
     selector.rankLanes();
     for (PendingStream stream : streams) {
-      assignLane(stream, stream.hasChangedLeader() ? selector.chooseOtherLane(lane) : lane);
+      assignLane(stream, stream.hasChangedLeader() ? selector.chooseOtherLane(stream.getId(), lane) : lane);
       stream.recordLeaderChange();
     }
   }
@@ -213,7 +213,7 @@ final class StreamRouter {
     if (lateness <= 1) {
       return false;
     }
-    Lane nextLane = selector.chooseOtherLane(lane);
+    Lane nextLane = selector.chooseOtherLane(stream.getId(), lane);
     // A batch is better left where it is than sent to a lane that has failed.
     boolean isUseful =
         batchLateness > 1 || (!nextLane.equals(lane) && !selector.isFailing(nextLane));
