@@ -89,16 +89,16 @@ final class StreamRouter {
     assignLane(stream, selector.chooseLane(stream.getId()));
   }
 
-  /** Ends an outage, for which no lane is to blame. A stream sends again what its lane's batches lack, or returns home if it is in none. */
- void restartStreams(List<PendingStream> streams) {
- lanes.forEach(selector::resetLane);
+  /** Ends an outage, for which no lane is to blame. Each stream sends again what its lane's batches lack, in its home lane, which may have been a spare. */
+  void restartStreams(List<PendingStream> streams) {
+    lanes.forEach(selector::resetLane);
     selector.rankLanes();
     for (PendingStream stream : streams) {
-      assignLane(
-          stream,
-          stream.findBatchedBundle() == null
-              ? selector.chooseLane(stream.getId())
-              : lanes.get(stream.getLane()));
+      Lane home = selector.chooseLane(stream.getId());
+      assignLane(stream, stream.findBatchedBundle() == null ? home : lanes.get(stream.getLane()));
+      if (stream.getLane() != home.getIndex()) {
+        stream.startDraining(home.getIndex());
+      }
     }
   }
 
