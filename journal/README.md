@@ -92,6 +92,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Model checking the engine](model.md)
 - [Founding, monitoring and packaging](operations.md)
 - [Flow control](overload.md)
+- [One pace, spare lanes, and the backlog of an outage](pace.md)
 - [Pacing, and one busy member](pacing.md)
 - [300 replicas on one machine](packed-machine.md)
 - [A budget for each peer and member](peer-budgets.md)
