@@ -61,6 +61,29 @@ class StreamRoutingTest {
   }
 
   @Test
+  void aLightLoadUsesTwoLanesUntilALeaderThrottles() {
+    runFor(4L * timing.targetDelayMs());
+    submitToStreams(0, 6);
+    assertThat(forwards).extracting(forward -> forward.engine().lane()).containsOnly(0, 1);
+
+    entry.onGrant(home.getLeader(), createGrant(home, 1 << 20, true));
+    runFor(timing.laneIntervalMs());
+    forwards.clear();
+    submitToStreams(6, 9);
+    assertThat(forwards).extracting(forward -> forward.engine().lane()).containsOnly(0, 1, 2);
+  }
+
+  @Test
+  void aSpareTakesABundleThatBothActiveLanesOmit() {
+    runFor(4L * timing.targetDelayMs());
+    submitBundles(1);
+
+    runFor(4L * timing.minHedgeDelayMs());
+
+    assertThat(forwards).extracting(forward -> forward.engine().lane()).contains(2);
+  }
+
+  @Test
   void aBacklogWaitsForCreditAndEndsTheAllowance() {
     submitBundles(20);
 
@@ -202,6 +225,12 @@ class StreamRoutingTest {
       fixture.clock.setTime(fixture.clock.getNowMs() + 1, 0);
       entry.onCommitted(block, true);
       entry.poll();
+    }
+  }
+
+  private void submitToStreams(int firstStream, int endStream) {
+    for (int stream = firstStream; stream < endStream; stream++) {
+      entry.submit(fixture.cluster.createBundle(new StreamId(0, stream), 0, 1, 1));
     }
   }
 
