@@ -79,7 +79,8 @@ public final class EntryReplica {
     memberCount = epoch.getValidators().getSize();
     sender = new CreditSender(clock, outbox, lanes, load, streams);
     router =
-        new StreamRouter(clock, outbox, random, epoch, lanes, load, progress, counters, streams, sender);
+        new StreamRouter(
+            clock, outbox, random, epoch, lanes, load, progress, counters, streams, sender);
     cursors = lanes.stream().map(LaneCursor::new).toList();
     removeStreams(stream -> !stream.isAuthorized(epoch));
     streams.listStreams().forEach(router::assignStream);

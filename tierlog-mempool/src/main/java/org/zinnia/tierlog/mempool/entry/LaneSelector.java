@@ -50,7 +50,7 @@ final class LaneSelector {
   private final LoadMeter load;
   private final LogProgress progress;
   private final PendingStreams streams;
- private final PeerSelector peers;
+  private final PeerSelector peers;
   private final Map<Integer, Long> sampleTimesMs = new HashMap<>();
   private final BooleanSupplier isThrottled;
   private List<Lane> activeLanes;
@@ -65,7 +65,7 @@ final class LaneSelector {
       LoadMeter load,
       LogProgress progress,
       PendingStreams streams,
- BooleanSupplier isThrottled) {
+      BooleanSupplier isThrottled) {
     this.clock = clock;
     this.random = random;
     this.epoch = epoch;
@@ -73,7 +73,7 @@ final class LaneSelector {
     this.lanes = lanes;
     this.load = load;
     this.progress = progress;
- this.streams = streams;
+    this.streams = streams;
     this.isThrottled = isThrottled;
     this.peers =
         new PeerSelector(
@@ -146,7 +146,7 @@ final class LaneSelector {
    * Draws a good lane, or else the least bad. It is {@code current} if all others are suspended.
    */
   Lane chooseOtherLane(StreamId stream, Lane current) {
- return drawBestLane(stream, lanes, current);
+    return drawBestLane(stream, lanes, current);
   }
 
   /** A member has one share of a lane, so a second stream there would drain half as fast. */
@@ -170,7 +170,8 @@ final class LaneSelector {
                     Math.max(lane.getWaitingMs(), lane.getSilenceMs())
                         > load.getTiming().minHedgeDelayMs())
             .thenComparing(lane -> !goodLanes.contains(lane))
-            .thenComparing(lane -> !isActive(lane)).thenComparingLong(lane -> countOtherStreams(stream, lane)));
+            .thenComparing(lane -> !isActive(lane))
+            .thenComparingLong(lane -> countOtherStreams(stream, lane)));
   }
 
   /**
@@ -188,8 +189,12 @@ final class LaneSelector {
         lanes.stream()
             .filter(
                 lane -> !lane.equals(current) && (isThrottled ? !isFailing(lane) : isGood(lane)))
-.filter(lane -> !isThrottled || !isGood(current) || countOtherStreams(stream, lane) <= countOtherStreams(stream, current))
-.filter(
+            .filter(
+                lane ->
+                    !isThrottled
+                        || !isGood(current)
+                        || countOtherStreams(stream, lane) <= countOtherStreams(stream, current))
+            .filter(
                 lane ->
                     (isThrottled && isNearlyIdle(lane))
                         || (hasSpareCredit.test(lane) && getLatencyMs(lane) <= maxLatencyMs))

@@ -177,8 +177,8 @@ final class PendingStream {
   }
 
   /** Returns the lane that the stream moves to, or else its own. */
- int getNextLane() {
- return nextLane.orElse(lane);
+  int getNextLane() {
+    return nextLane.orElse(lane);
   }
 
   boolean hasSendableBundle() {

@@ -58,7 +58,7 @@ final class StreamRouter {
       LogProgress progress,
       StreamCounters counters,
       PendingStreams streams,
- CreditSender sender) {
+      CreditSender sender) {
     this.clock = clock;
     this.outbox = outbox;
     this.random = random;
@@ -68,7 +68,8 @@ final class StreamRouter {
     this.counters = counters;
     this.sender = sender;
     this.selector =
-        new LaneSelector(clock, random, epoch, lanes, load, progress, streams, sender::hasThrottledMember);
+        new LaneSelector(
+            clock, random, epoch, lanes, load, progress, streams, sender::hasThrottledMember);
     this.timer = new HedgeTimer(clock, lanes, load, progress, sender, selector);
   }
 
@@ -89,7 +90,10 @@ final class StreamRouter {
     assignLane(stream, selector.chooseLane(stream.getId()));
   }
 
-  /** Ends an outage, for which no lane is to blame. Each stream sends again what its lane's batches lack, in its home lane, which may have been a spare. */
+  /**
+   * Ends an outage, for which no lane is to blame. Each stream sends again what its lane's batches
+   * lack, in its home lane, which may have been a spare.
+   */
   void restartStreams(List<PendingStream> streams) {
     lanes.forEach(selector::resetLane);
     selector.rankLanes();
@@ -117,7 +121,9 @@ final class StreamRouter {
     selector.resetLane(lane);
     selector.rankLanes();
     for (PendingStream stream : streams) {
-      assignLane(stream, stream.hasChangedLeader() ? selector.chooseOtherLane(stream.getId(), lane) : lane);
+      assignLane(
+          stream,
+          stream.hasChangedLeader() ? selector.chooseOtherLane(stream.getId(), lane) : lane);
       stream.recordLeaderChange();
     }
   }

@@ -42,18 +42,18 @@ public final class PaceMonitor {
   private List<Integer> validators = List.of();
   private int nextPeerIndex;
 
- /** A peer whose last answer is older is silent. */
- private long minAnsweredMs;
+  /** A peer whose last answer is older is silent. */
+  private long minAnsweredMs;
 
   private static final class Peer {
     final int member;
     long minRoundTripMs;
- long growthMs;
+    long growthMs;
     int queueDelayUs;
     long answeredMs = Long.MIN_VALUE;
 
- /** When its last silence ended. Earlier probes have waited for the outage to end. */
- long resumedMs;
+    /** When its last silence ended. Earlier probes have waited for the outage to end. */
+    long resumedMs;
 
     Peer(int member, int maxRoundTripMs) {
       this.member = member;
@@ -123,9 +123,9 @@ public final class PaceMonitor {
     for (Peer peer : peers) {
       if (peer.member == sender && probe.sentMs() <= clock.getNowMs()) {
         long roundTripMs = clock.getNowMs() - probe.sentMs();
- peer.resumedMs = peer.answeredMs < minAnsweredMs ? clock.getNowMs() : peer.resumedMs;
- peer.minRoundTripMs = Math.min(peer.minRoundTripMs, roundTripMs);
- peer.growthMs = probe.sentMs() < peer.resumedMs ? 0 : roundTripMs - peer.minRoundTripMs;
+        peer.resumedMs = peer.answeredMs < minAnsweredMs ? clock.getNowMs() : peer.resumedMs;
+        peer.minRoundTripMs = Math.min(peer.minRoundTripMs, roundTripMs);
+        peer.growthMs = probe.sentMs() < peer.resumedMs ? 0 : roundTripMs - peer.minRoundTripMs;
         peer.queueDelayUs = probe.queueDelayUs();
         peer.answeredMs = clock.getNowMs();
       }

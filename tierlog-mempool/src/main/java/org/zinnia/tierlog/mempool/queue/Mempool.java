@@ -54,7 +54,7 @@ public final class Mempool {
   private int leader = -1;
   private boolean hasReadBranch;
   private boolean isThrottling;
- private long lastBlockMs;
+  private long lastBlockMs;
 
   public Mempool(
       StepClock clock,
@@ -80,7 +80,7 @@ public final class Mempool {
     this.nextGapExpiry = new Deadline(clock);
     this.nextOverloadNotice = new Deadline(clock);
     this.pacer = createPacer();
- this.lastBlockMs = clock.getNowMs();
+    this.lastBlockMs = clock.getNowMs();
     lane.addOrderListener(tip -> onOrdered(tip.batch()));
   }
 
@@ -202,8 +202,10 @@ public final class Mempool {
 
   private void onOrdered(ProposalRef tip) {
     budget.onOrdered();
-    if (clock.getNowMs() - lastBlockMs > (long) LoadMeter.OUTAGE_TARGET_DELAYS * load.getTiming().targetDelayMs()) {
-      // The outage has used up the reserve and made every batch late, although no queue was to blame.
+    if (clock.getNowMs() - lastBlockMs
+        > (long) LoadMeter.OUTAGE_TARGET_DELAYS * load.getTiming().targetDelayMs()) {
+      // The outage has used up the reserve and made every batch late, although no queue was to
+      // blame.
       pacer = createPacer();
     }
     lastBlockMs = clock.getNowMs();
