@@ -1,6 +1,6 @@
 # Bug 1191: one stall or one large instruction deposes a correct leader
 
-**Found by** a review of the tests that `74a7b979` deleted with the old timers. **Open.** Nothing is lost. All figures are simulated.
+**Found by** a review of the tests that `74a7b979` deleted with the old timers. **Open for large instructions;** the last section closes the two cases of a stall. Nothing is lost. All figures are simulated.
 
 | Symptom | Cause | Expected failure |
 |---|---|---|
@@ -22,3 +22,17 @@ Tolerating the first late commit was not tried. It contradicts `ViewTimerTest.co
 Until a stalled leader resumes, it looks like one that never will. Tolerating the stall within the 2 s therefore needs the rest of a failover to become about 0.3 s shorter.
 
 Such pauses cause nine of the ten remaining leader changes in the [overload of slow machines](bug-530-overload-margins.md#slow-machines).
+
+## Stalls: a change now costs about as much as the wait
+
+[Early detection](../early-leader-change.md) went the other way: a leader is replaced after a third of a timeout. A user sees only the latency, so we compared that with a build that never changes its leader.
+The table has the worst latency in ms, with seven members and 50 instructions/s. Without a stall it is 275 to 301.
+
+| Stall, ms | A lane's leader: replaced | Kept | Tier 2's leader: replaced | Kept |
+|---|---|---|---|---|
+| 175 | Not replaced | 416 | Not replaced | 438 |
+| 280 | 554 | 485 | 579 | 543 |
+| 420 | 561 | 623 | 690 | 711 |
+| 630 | 631 | 835 | 733 | 924 |
+
+A needless change costs 70 ms at most, the bug's 420 ms are about even, and longer stalls gain. `LeaderStallTest.replacingAStalledLeaderCostsHardlyMoreThanWaiting` replaces the three expected failures about stalls.

@@ -9,9 +9,9 @@ import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
 
 /**
  * Delivers a message to a round's candidates without addressing them all. A pass starts with the
- * first {@link #ENOUGH_ANSWERS} and doubles its reach each round trip, until that many have
- * answered or it has covered more than a quorum can exclude. Dead candidates therefore cost nothing
- * or round trips, and never timeouts.
+ * first {@link #FIRST_WIDTH} and doubles its reach each round trip, until that many have answered
+ * or it has covered more than a quorum can exclude. Dead candidates therefore cost nothing or round
+ * trips, and never timeouts.
  *
  * <p>Passes repeat, so that both sides of a healed partition meet at the same candidates. Each
  * repeat adds one further candidate in rotation, in case all those that answer are faulty.
@@ -21,7 +21,7 @@ final class CandidateSweep {
   static final int WIDTH = 16;
 
   /** With a third of the validators dead, this many candidates all are in one round of 81. */
-  private static final int ENOUGH_ANSWERS = 4;
+  static final int FIRST_WIDTH = 4;
 
   private final EngineConfig config;
   private final Peers peers;
@@ -48,7 +48,7 @@ final class CandidateSweep {
   }
 
   boolean isPassComplete() {
-    return nextIndex == candidates.size() || nextIndex - unanswered.size() >= ENOUGH_ANSWERS;
+    return nextIndex == candidates.size() || nextIndex - unanswered.size() >= FIRST_WIDTH;
   }
 
   void poll(Supplier<EngineMessage> messageFactory) {
@@ -66,13 +66,13 @@ final class CandidateSweep {
       nextIndex = 0;
       unanswered.clear();
     }
-    int width = passCount > 0 ? WIDTH : Math.clamp(nextIndex, ENOUGH_ANSWERS, WIDTH);
+    int width = passCount > 0 ? WIDTH : Math.clamp(nextIndex, FIRST_WIDTH, WIDTH);
     for (int end = Math.min(nextIndex + width, candidates.size()); nextIndex < end; nextIndex++) {
       unanswered.add(candidates.get(nextIndex));
       peers.send(candidates.get(nextIndex), message);
     }
     // The first candidates are given the time to answer everyone.
     nextStep.restart(
-        config.roundTripMs() + (nextIndex == ENOUGH_ANSWERS ? (long) config.getFanOutMs() : 0));
+        config.roundTripMs() + (nextIndex == FIRST_WIDTH ? (long) config.getFanOutMs() : 0));
   }
 }

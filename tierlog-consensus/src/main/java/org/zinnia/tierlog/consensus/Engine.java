@@ -1,6 +1,5 @@
 package org.zinnia.tierlog.consensus;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Heartbeat;
@@ -151,23 +150,6 @@ public final class Engine {
     return chain.hasReached(needed) ? null : needed;
   }
 
-  /**
-   * Lists the peers that hold the proposal from which a view change starts, and were alive when it
-   * began. Outside a view change the list is empty.
-   */
-  public List<Integer> listLiveHolders() {
-    TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
-    if (timeoutVotes == null
-        || timeoutVotes.getNextRound() <= getHighestCertificate().getView().round()
-        || voter.getNewestPending() != null) {
-      return List.of();
-    }
-    return validators.getMembers().stream()
-        .filter(member -> validators.hasSigned(member, getHighestCertificate()))
-        .filter(member -> validators.hasSigned(member, timeoutVotes))
-        .toList();
-  }
-
   /** Handles any message but a proposal. */
   public void onMessage(int sender, EngineMessage message) {
     if (!peers.isAccepted(sender)) {
@@ -297,8 +279,8 @@ public final class Engine {
       return false;
     }
     noteLeaderAlive();
-    if (config.usesHubs()) {
-      // Blocks do not queue behind batches, and a keepalive would address every validator.
+    if (validators.getEngine().isTopLayer()) {
+      // Blocks do not queue behind batches.
       leaderChange.onLeaderBroadcast();
     }
     nonces.onProposed(proposal);
@@ -378,10 +360,7 @@ public final class Engine {
     plans.poll(leaderChange.getRound());
     voter.poll(certificates::getProgress, getHighestCertificate());
     pollLeadership();
-    leaderChange.poll(
-        proposer != null
-            ? !proposer.isUplinkSlow()
-            : claim != null || certificates.isFirstViewUnused());
+    leaderChange.poll(proposer != null || claim != null || certificates.isFirstViewUnused());
     checkInvariants();
   }
 
@@ -435,6 +414,7 @@ public final class Engine {
   }
 
   private void onVote(int member, Vote vote, boolean isForwarded) {
+    leaderChange.onVoteReceived(member, vote.statement());
     QuorumCertificate certificate =
         proposer == null ? null : proposer.onVote(member, vote, isForwarded);
     if (certificate != null) {

@@ -19,8 +19,6 @@ public record EngineConfig(
   private static final int MAX_LANE_INTERVAL_REDUCTION_MS = 25;
   private static final int MAX_BLOCK_INTERVAL_REDUCTION_MS = 70;
 
-  private static final int CONTINENTAL_ROUND_TRIP_MS = 160;
-
   /** A hub serves about this many members, and so divides the leader's fan-out time. */
   private static final int HUB_FAN_OUT_DIVISOR = 16;
 
@@ -67,29 +65,6 @@ public record EngineConfig(
    */
   int getRollCallGraceMs() {
     return baseTimeoutMs() / 2 + getFanOutMs();
-  }
-
-  /** Returns for how long a leader may send nothing before it draws timeout votes. */
-  int getSilenceTimeoutMs() {
-    return (baseTimeoutMs() + getFanOutMs()) / 2;
-  }
-
-  /**
-   * Returns that timeout once the leader has been heard: a keepalive interval, and a round trip for
-   * the retransmission of a lost packet.
-   */
-  int getKeepaliveTimeoutMs() {
-    return getKeepaliveIntervalMs() + Math.ceilDiv(getSilenceTimeoutMs(), 2);
-  }
-
-  /** Returns half of the silence timeout, without the part that is due to a long distance. */
-  int getKeepaliveIntervalMs() {
-    // The round trip of replicas that share cores stands for their scheduling delays.
-    int distanceMs =
-        Parameters.isPackedInterval(proposalIntervalMs)
-            ? 0
-            : Math.max(0, roundTripMs() - CONTINENTAL_ROUND_TRIP_MS);
-    return getSilenceTimeoutMs() / 2 - distanceMs;
   }
 
   int roundTripMs() {

@@ -95,11 +95,6 @@ public interface EngineHost extends RecoveryHost {
     return false;
   }
 
-  /** Returns whether this leader is sending a part of a later proposal ahead of it. */
-  default boolean isSendingChunks() {
-    return false;
-  }
-
   /** Returns whether the leader's next proposal is arriving at the minimum speed or better. */
   default boolean isBodyArriving() {
     return false;

@@ -17,6 +17,8 @@ import org.zinnia.tierlog.protocol.agreement.VoteStatement;
  */
 final class LeaderChange {
   private final EngineConfig config;
+  private final LeaderLimits limits;
+  private final Chain chain;
   private final EngineHost host;
   private final StepClock clock;
   private final Peers peers;
@@ -27,11 +29,12 @@ final class LeaderChange {
   private final PlanFollower plans;
   private final Pacemaker pacemaker;
   private final ViewTimer timer;
-  private final PauseDetector pauseDetector;
+  private final SchedulingMonitor scheduling;
+  private final LeaderMonitor monitor;
   private final Candidacy candidacy;
   private final LeaderTransfer transfer;
   private final LeaderChangeHistory history;
-  private final Deadline nextKeepalive;
+  private final KeepaliveSender keepalives;
 
   /**
    * Whether this incarnation has voted before, so that a leader that is down is not just starting.
@@ -39,8 +42,9 @@ final class LeaderChange {
   private final boolean followsEarlierEpoch;
 
   private LeaderStepDown stepDown;
-  private boolean wasLate;
-  private boolean wasPaused;
+
+  /** Why this validator had given up on the current round at the last poll, if it had. */
+  private @Nullable TimeoutCause timeoutCause;
 
   LeaderChange(
       EngineContext context,
@@ -57,14 +61,17 @@ final class LeaderChange {
     this.recovery = recovery;
     this.nonces = nonces;
     this.plans = plans;
-    this.nextKeepalive = new Deadline(clock);
-    this.timer = new ViewTimer(config, clock);
+    this.chain = context.chain();
+    this.limits = new LeaderLimits(config, clock);
+    this.keepalives = new KeepaliveSender(limits, peers);
+    this.scheduling = new SchedulingMonitor(limits);
+    this.monitor = new LeaderMonitor(limits, scheduling);
+    this.timer = new ViewTimer(limits);
     // Validators pass a boundary within about two round trips of each other.
-    timer.deferFirstCommit(2L * config.roundTripMs());
-    timer.deferFirstMessage(config.roundTripMs());
-    this.pacemaker = new Pacemaker(config, safety, peers, clock, timer::onNewRound);
-    this.pauseDetector = new PauseDetector(config.baseTimeoutMs(), clock);
-    this.candidacy = new Candidacy(config, pacemaker, recovery, clock);
+    timer.deferFirstCommit(2L * limits.getRoundTripMs());
+    monitor.deferFirstMessage(2L * limits.getRoundTripMs());
+    this.pacemaker = new Pacemaker(limits, safety, peers, this::onNewRound);
+    this.candidacy = new Candidacy(limits, pacemaker, recovery);
     this.transfer = new LeaderTransfer(config, safety, peers, clock);
     this.history = new LeaderChangeHistory(config.baseTimeoutMs(), clock);
     this.followsEarlierEpoch = !stage.isStarting();
@@ -91,17 +98,19 @@ final class LeaderChange {
     pacemaker.enterRound(view.round());
     stepDown = new LeaderStepDown(config, peers, clock, view);
     timer.onNewView();
+    monitor.onNewView();
+    candidacy.onNewView();
     transfer.onNewView(view);
   }
 
   /** Reports any message of the current leader. */
   void onLeaderMessage() {
-    timer.onLeaderMessage();
+    monitor.onLeaderMessage();
   }
 
   /** Reports a message of the current leader that every validator gets. */
   void onLeaderBroadcast() {
-    nextKeepalive.restart(config.getKeepaliveIntervalMs());
+    keepalives.onBroadcast();
   }
 
   /** Reports a commit of {@code view}, its first certificate, or that it has nothing to commit. */
@@ -109,6 +118,7 @@ final class LeaderChange {
     boolean isCurrent = view.round() == getRound();
     if (isCurrent) {
       timer.onProgress(certificates.getCommittedHeight());
+      monitor.onProgress();
       pacemaker.onProgress();
     }
     return isCurrent;
@@ -129,14 +139,21 @@ final class LeaderChange {
     }
   }
 
+  void onVoteReceived(int member, VoteStatement vote) {
+    if (member != config.self() && vote.view().equals(getView())) {
+      timer.onPeerVote(vote.proposal().height());
+    }
+  }
+
   void onConnectionLost(int member) {
     if (member == getLeader()) {
-      timer.onConnectionLost();
+      monitor.onConnectionLost();
     }
   }
 
   void onKeepalive(int sender, Keepalive keepalive) {
     if (sender == getLeader() && keepalive.view().equals(getView())) {
+      monitor.onKeepalive(keepalive);
       timer.onKeepalive(keepalive.isLate());
     }
   }
@@ -165,13 +182,17 @@ final class LeaderChange {
 
   /** Collects a vote whose progress the engine has already followed. */
   void onTimeoutVote(int sender, TimeoutVote vote) {
-    TimeoutCertificate certificate = collectTimeoutVote(sender, vote);
-    if (certificate != null) {
-      // All validators assemble the certificate of a term change, and few may claim its round.
-      if (vote.round() == getRound()) {
-        candidacy.onAssembled(certificate);
-      }
-      enterRound(certificate);
+    scheduling.poll();
+    candidacy.onTimeoutVote(sender, vote.lagMs());
+    TermChange termChange = plans.findTermChangeAbove(getRound());
+    if (vote.round() <= getRound()) {
+      pacemaker.onTimeoutVote(sender, vote);
+      tryEndRound();
+    } else if (termChange != null) {
+      enterRound(termChange.onTimeoutVote(sender, vote));
+    } else if (recovery.isRecovered() && !scheduling.isResumingFromPause() && !isSlow()) {
+      // Votes that were buffered during a pause rest on this validator's earlier signatures.
+      enterRound(transfer.onTimeoutVote(sender, vote));
     }
     sendReport(sender);
   }
@@ -187,11 +208,15 @@ final class LeaderChange {
 
   /** Starts a poll, and returns the view that this validator is to claim now, or null. */
   @Nullable View pollClaim() {
-    wasPaused = pauseDetector.pollRecentPause();
+    scheduling.poll();
     TimeoutCertificate timeoutVotes = safety.getState().timeoutVotes();
-    return !recovery.mayLead() || wasPaused || host.isDiskHung() || timeoutVotes == null
+    return !recovery.mayLead()
+            || scheduling.isResumingFromPause()
+            || host.isDiskHung()
+            || timeoutVotes == null
         ? null
-        : candidacy.findDueView(timeoutVotes, getView(), certificates.getHighest().getView());
+        : candidacy.findDueView(
+            timeoutVotes, getView(), certificates.getHighest().getView(), getCandidateLagMs());
   }
 
   /** Ends a poll. {@code hasLeaderRole} is whether this process can act as its view's leader. */
@@ -199,29 +224,43 @@ final class LeaderChange {
     boolean canLead = hasLeaderRole && !host.isDiskHung();
     stepDown.poll(getRound(), canLead);
     if (canLead && getLeader() == config.self()) {
-      pollKeepalive();
+      // Only the leader can tell for how long its proposals have been queueing on its own link.
+      boolean isLate = timer.isDeliveryLate() && !host.isSustainingLoad();
+      keepalives.poll(getView(), scheduling.getLagMs(), isLate);
+      monitor.onLeaderMessage();
     }
     TimeoutCause cause = pollTimeout();
-    if (!wasPaused && recovery.maySendTimeoutVote()) {
-      if (pacemaker.poll(cause != null, certificates::getProgress) && cause != null) {
+    timeoutCause = cause;
+    if (!scheduling.isResumingFromPause() && recovery.maySendTimeoutVote()) {
+      int lagMs = getCandidateLagMs();
+      if (pacemaker.poll(cause != null, lagMs, certificates::getProgress) && cause != null) {
         host.onTimeoutVoteSent(getRound(), cause);
       }
       if (cause == null && recovery.isRecovered()) {
-        transfer.poll(certificates::getProgress);
+        transfer.poll(lagMs, certificates::getProgress);
       }
+    }
+    if (cause != null) {
+      tryEndRound();
     }
   }
 
-  /** Only the leader can tell for how long its proposals have been queueing on its own link. */
-  private void pollKeepalive() {
-    boolean isLate =
-        timer.isCertificateLate(certificates.getHighest().getProposal().height())
-            && !host.isSustainingLoad();
-    if (nextKeepalive.hasExpired() || isLate != wasLate) {
-      wasLate = isLate;
-      nextKeepalive.restart(config.getKeepaliveIntervalMs());
-      peers.broadcast(new Keepalive(config.validators().getEngine(), getView(), isLate));
-    }
+  private void onNewRound() {
+    timeoutCause = null;
+    timer.onNewRound();
+  }
+
+  /** Returns this validator's lag, or the maximum while it has yet to catch up. */
+  private int getCandidateLagMs() {
+    QuorumCertificate commit = certificates.getHighestCommit();
+    return scheduling.isResumingFromStall()
+            || (commit != null && !chain.hasReached(commit.getCommitted()))
+        ? Integer.MAX_VALUE
+        : scheduling.getLagMs();
+  }
+
+  private boolean isSlow() {
+    return candidacy.isSlow(getCandidateLagMs());
   }
 
   /** Returns why this validator has given up on the current round, or null if it has not. */
@@ -232,37 +271,50 @@ final class LeaderChange {
         timer.deferFirstCommit(0);
       }
       if (certificates.isFirstViewUnused()) {
-        timer.deferFirstMessage(0);
+        monitor.deferFirstMessage(limits.getRoundTripMs());
       }
     }
     boolean isWorkOverdue = nonces.pollWatch(getLeader()) || host.isLeaderCensoring();
     boolean isLate = timer.pollLateness(isWorkOverdue, host.getMedianSyncMs());
-    boolean isSilent = timer.pollSilence();
-    if ((isSilent || host.hasMisbehaved(getLeader())) && getView().round() == getRound()) {
-      return isSilent ? TimeoutCause.SILENCE : TimeoutCause.MISBEHAVIOR;
+    boolean isSilent = monitor.pollSilence(timer.getSilenceFactor());
+    if (getView().round() == getRound()) {
+      if (isSilent || host.hasMisbehaved(getLeader())) {
+        return isSilent ? TimeoutCause.SILENCE : TimeoutCause.MISBEHAVIOR;
+      }
+      if (monitor.isLeaderSlow() && timer.getSilenceFactor() == 1) {
+        return TimeoutCause.SLOW_HOST;
+      }
+    }
+    if (stepDown.hasLeaderResigned(getRound())) {
+      return TimeoutCause.RESIGNATION;
     }
     if (isLate && (isWorkOverdue || !host.isBodyArriving())) {
       return isWorkOverdue ? TimeoutCause.OVERDUE_WORK : TimeoutCause.LATE_COMMIT;
     }
-    return stepDown.hasLeaderResigned(getRound()) ? TimeoutCause.RESIGNATION : null;
+    return null;
   }
 
-  private @Nullable TimeoutCertificate collectTimeoutVote(int sender, TimeoutVote vote) {
-    if (vote.round() <= getRound()) {
-      return pacemaker.onTimeoutVote(sender, vote);
+  /**
+   * Ends the round if enough validators have voted for that. A majority is enough only if this one
+   * finds the leader itself at fault too, so a transfer and an overload need a quorum.
+   */
+  private void tryEndRound() {
+    if (timeoutCause == null && isSlow()) {
+      // The votes may be for a transfer to this validator.
+      return;
     }
-    TermChange termChange = plans.findTermChangeAbove(getRound());
-    if (termChange != null) {
-      return termChange.onTimeoutVote(sender, vote);
+    boolean isLeaderAtFault = timeoutCause != null && !timeoutCause.isDeadline();
+    TimeoutCertificate certificate =
+        pacemaker.assembleCertificate(isLeaderAtFault ? certificates.getHighestCommit() : null);
+    if (certificate != null) {
+      candidacy.onAssembled(certificate);
+      enterRound(certificate);
+      clock.requestPoll();
     }
-    // Votes that were buffered during a pause rest on this validator's earlier signatures.
-    return recovery.isRecovered() && !pauseDetector.pollRecentPause()
-        ? transfer.onTimeoutVote(sender, vote)
-        : null;
   }
 
-  private void enterRound(TimeoutCertificate certificate) {
-    if (certificates.isUsable(new View(certificate.getNextRound(), 0))) {
+  private void enterRound(@Nullable TimeoutCertificate certificate) {
+    if (certificate != null && certificates.isUsable(new View(certificate.getNextRound(), 0))) {
       safety.storeTimeoutVotes(certificate);
       pacemaker.enterRound(certificate.getNextRound());
     }

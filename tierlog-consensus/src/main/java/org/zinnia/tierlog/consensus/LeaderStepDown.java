@@ -9,7 +9,7 @@ import org.zinnia.tierlog.protocol.agreement.View;
  *
  * <ul>
  *   <li>It has restarted, and so cannot propose in the view again.
- *   <li>Its disk hangs, or the {@link UplinkMonitor} finds its link slow.
+ *   <li>Its disk hangs.
  *   <li>A validator is stranded in a higher view of the round, whose candidate failed. That
  *       validator can never vote in this view. A false report costs one round, and none is possible
  *       against candidate 0.
@@ -74,7 +74,7 @@ final class LeaderStepDown {
 
   /**
    * Resigns if this validator must. {@code canLead} is false if an earlier incarnation claimed the
-   * view, or if the disk or the link has failed.
+   * view, or if the disk has failed.
    */
   void poll(long round, boolean canLead) {
     if (leader == config.self()

@@ -124,11 +124,11 @@ final class LeaderTransfer {
       votes = new SignatureCollector(validators, peers, statement);
     }
     AggregateSignature signature = votes.addShare(sender, vote.signature());
-    return signature == null ? null : new TimeoutCertificate(statement, signature);
+    return signature == null ? null : new TimeoutCertificate(statement, signature, null);
   }
 
   /** Votes for the best successor, and for one more with each delay in which none has claimed. */
-  void poll(Supplier<Progress> progress) {
+  void poll(int lagMs, Supplier<Progress> progress) {
     if (successors.isEmpty() || !nextVote.restartIfExpired(config.baseTimeoutMs())) {
       return;
     }
@@ -141,7 +141,8 @@ final class LeaderTransfer {
     for (Successor successor : chosen) {
       long round = successor.precedingRound;
       peers.send(
-          successor.member, new TimeoutVote(round, safety.signTimeoutVote(round), progress.get()));
+          successor.member,
+          new TimeoutVote(round, safety.signTimeoutVote(round), lagMs, progress.get()));
       hasVoted = true;
     }
   }

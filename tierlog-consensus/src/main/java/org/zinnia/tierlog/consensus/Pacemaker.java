@@ -6,11 +6,13 @@ import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.Progress;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.consensus.message.TimeoutStatement;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /** Keeps the round, delivers this validator's timeout vote, and collects those of the others. */
 final class Pacemaker {
+  private final LeaderLimits limits;
   private final EngineConfig config;
   private final SafetyRules safety;
   private final Peers peers;
@@ -23,16 +25,15 @@ final class Pacemaker {
   private @Nullable Bytes timeoutVoteSignature;
   private @Nullable CandidateSweep timeoutVoteSweep;
   private @Nullable CandidateSweep roundStartSweep;
-  private @Nullable SignatureCollector timeoutVotes;
-  private long timeoutVotesStartMs;
+  private @Nullable TimeoutVotePool timeoutVotes;
   private long lastTimeoutMs;
 
-  Pacemaker(
-      EngineConfig config, SafetyRules safety, Peers peers, StepClock clock, Runnable onNewRound) {
-    this.config = config;
+  Pacemaker(LeaderLimits limits, SafetyRules safety, Peers peers, Runnable onNewRound) {
+    this.limits = limits;
+    this.config = limits.config();
     this.safety = safety;
     this.peers = peers;
-    this.clock = clock;
+    this.clock = limits.clock();
     this.onNewRound = onNewRound;
     TimeoutCertificate stored = safety.getState().timeoutVotes();
     round = Math.max(safety.getState().view().round(), stored == null ? 0 : stored.getNextRound());
@@ -63,12 +64,14 @@ final class Pacemaker {
   /** Forgets old timeout votes, so that unrelated false alarms do not add up to a quorum. */
   void onProgress() {
     long stableSinceMs =
-        clock.getNowMs() - (long) ViewTimer.STABLE_TIMEOUT_COUNT * config.baseTimeoutMs();
+        clock.getNowMs() - (long) ViewTimer.STABLE_TIMEOUT_COUNT * limits.getCommitTimeoutMs();
     if (lastTimeoutMs <= stableSinceMs) {
       timeoutVoteSweep = null;
     }
-    if (timeoutVotesStartMs <= stableSinceMs) {
-      timeoutVotes = null;
+    if (timeoutVotes != null) {
+      // A vote that still holds is repeated in every timeout.
+      timeoutVotes.removeVotesBefore(
+          clock.getNowMs() - limits.getCommitTimeoutMs() - limits.getRoundTripMs() / 2);
     }
   }
 
@@ -81,27 +84,43 @@ final class Pacemaker {
     }
   }
 
+  /** Keeps a timeout vote if it is about the current round. */
+  void onTimeoutVote(int sender, EngineMessage.TimeoutVote vote) {
+    if (vote.round() == round) {
+      if (timeoutVotes == null) {
+        timeoutVotes = new TimeoutVotePool(config.validators(), peers, round);
+      }
+      timeoutVotes.addVote(sender, vote.signature(), clock.getNowMs());
+    }
+  }
+
   /**
-   * Collects a timeout vote about the current round, and returns the certificate that it completes.
+   * Returns a certificate that ends the current round, or null if there are too few votes. A
+   * majority suffices if {@code commit} is of that round.
    */
-  @Nullable TimeoutCertificate onTimeoutVote(int sender, EngineMessage.TimeoutVote timeoutVote) {
-    if (timeoutVote.round() != round) {
+  @Nullable TimeoutCertificate assembleCertificate(@Nullable QuorumCertificate commit) {
+    if (timeoutVotes == null) {
       return null;
     }
-    TimeoutStatement statement = new TimeoutStatement(config.validators().getEngine(), round);
-    if (timeoutVotes == null) {
-      timeoutVotes = new SignatureCollector(config.validators(), peers, statement);
-      timeoutVotesStartMs = clock.getNowMs();
+    int quorum = config.validators().getQuorum();
+    boolean hasCommit = commit != null && commit.getView().round() == round;
+    AggregateSignature sum =
+        timeoutVotes.aggregateVotes(hasCommit ? peers.getEarlyTimeoutThreshold() : quorum);
+    if (sum == null) {
+      return null;
     }
-    AggregateSignature signature = timeoutVotes.addShare(sender, timeoutVote.signature());
-    return signature == null ? null : new TimeoutCertificate(statement, signature);
+    TimeoutStatement statement = timeoutVotes.getStatement();
+    // The last possible round cannot end, and its votes must not be verified in each poll.
+    timeoutVotes = null;
+    return new TimeoutCertificate(
+        statement, sum, sum.signers().cardinality() < quorum ? commit : null);
   }
 
   /**
    * Seeks a leader for a round without one, and sends the timeout vote while that is due. Returns
    * whether that vote is the round's first, or the first after a stable period.
    */
-  boolean poll(boolean isTimeoutVoteDue, Supplier<Progress> progress) {
+  boolean poll(boolean isTimeoutVoteDue, int lagMs, Supplier<Progress> progress) {
     if (safety.getState().view().round() < round) {
       if (roundStartSweep == null) {
         roundStartSweep = new CandidateSweep(config, peers, clock, round);
@@ -115,7 +134,9 @@ final class Pacemaker {
         timeoutVoteSweep = new CandidateSweep(config, peers, clock, round + 1);
       }
       timeoutVoteSweep.poll(
-          () -> new EngineMessage.TimeoutVote(round, getTimeoutVoteSignature(), progress.get()));
+          () ->
+              new EngineMessage.TimeoutVote(
+                  round, getTimeoutVoteSignature(), lagMs, progress.get()));
     }
     return isNewVote;
   }

@@ -9,9 +9,12 @@ import java.util.SequencedSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
+import org.zinnia.tierlog.consensus.message.TimeoutStatement;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
 /**
  * The engine's traffic with its validators, and its memory of which of them have proved to be
@@ -25,6 +28,7 @@ final class Peers {
   static final int GROUP_SIZE = 32;
 
   private final ValidatorSet validators;
+  private final int earlyTimeoutThreshold;
   private final int self;
   private final List<Integer> others;
   private final EngineHost host;
@@ -35,6 +39,9 @@ final class Peers {
 
   Peers(EngineConfig config, EngineHost host, StepClock clock) {
     this.validators = config.validators();
+    // Lying hubs could make enough validators suspect a correct leader to complete a majority.
+    this.earlyTimeoutThreshold =
+        config.usesHubs() ? validators.getQuorum() : validators.getEarlyTimeoutThreshold();
     this.self = config.self();
     this.others = validators.getMembers().stream().filter(member -> member != self).toList();
     this.host = host;
@@ -97,17 +104,41 @@ final class Peers {
     host.onInvalidForwardedVote(member);
   }
 
+  /** Returns how many timeout votes end a round that has a commit certificate. */
+  int getEarlyTimeoutThreshold() {
+    return earlyTimeoutThreshold;
+  }
+
   /** Verifies a certificate, and marks the sender of an invalid one as faulty. */
   boolean verify(int sender, Certificate certificate) {
     if (verifiedCertificates.contains(certificate)) {
       return true;
     }
-    if (!validators.verifyCertificate(certificate)) {
+    if (!isValid(certificate)) {
       markFaulty(sender, "invalid certificate for " + certificate.statement());
       return false;
     }
     addVerified(certificate);
     return true;
+  }
+
+  private boolean isValid(Certificate certificate) {
+    if (!(certificate
+            instanceof
+            TimeoutCertificate(
+                TimeoutStatement statement,
+                AggregateSignature signature,
+                QuorumCertificate commit))
+        || commit == null) {
+      return validators.verifyCertificate(certificate);
+    }
+    return commit.isCommit()
+        && commit.getView().round() == statement.round()
+        && statement.engine().equals(validators.getEngine())
+        && signature.signers().length() <= validators.getSize()
+        && signature.signers().cardinality() >= earlyTimeoutThreshold
+        && validators.verifySignature(statement, signature)
+        && (verifiedCertificates.contains(commit) || validators.verifyCertificate(commit));
   }
 
   /**

@@ -32,8 +32,6 @@ final class Proposer {
   private final CommitVotes commitVotes;
   private final StepClock clock;
   private final ProposalPacer pacer;
-  private final UplinkMonitor uplink;
-  private final UplinkRateMonitor uplinkRate;
 
   private final Deadline nextHeartbeat;
   private final Deadline nextRetransmission;
@@ -98,8 +96,6 @@ final class Proposer {
     this.commitVotes = new CommitVotes(config, peers, clock);
     this.clock = clock;
     this.pacer = new ProposalPacer(config, clock);
-    this.uplink = new UplinkMonitor(config, clock);
-    this.uplinkRate = new UplinkRateMonitor(config, clock);
     this.nextHeartbeat = new Deadline(clock);
     this.nextRetransmission = new Deadline(clock);
   }
@@ -118,10 +114,6 @@ final class Proposer {
     Uncertified pending = uncertified.get(height);
     if (pending == null || !pending.statement().equals(vote.statement())) {
       return null;
-    }
-    uplink.onVote(member, height);
-    if (!vote.getEngine().isTopLayer()) {
-      uplinkRate.onVote(member, height, pending.message().proposal().getBatch().byteCount());
     }
     AggregateSignature signature =
         isForwarded
@@ -179,20 +171,7 @@ final class Proposer {
             ProposalTracer.Step.COMMIT_CERTIFIED, commit.statement().engine(), committedHeight);
   }
 
-  /** Returns whether this leader should resign, because its own link delays every round. */
-  boolean isUplinkSlow() {
-    return uplink.isUplinkSlow() || uplinkRate.isUplinkSlow();
-  }
-
   void poll() {
-    if (host.isSendingChunks()) {
-      uplinkRate.resetRate();
-    }
-    uplinkRate.poll();
-    if (isUplinkSlow()) {
-      // The resignation needs the link.
-      return;
-    }
     if (tip.height() - justify.getProposal().height() < EngineConfig.PIPELINE_DEPTH
         && chain.holds(tip)) {
       tryPropose();

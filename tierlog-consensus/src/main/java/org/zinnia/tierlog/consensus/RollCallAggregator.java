@@ -101,7 +101,7 @@ final class RollCallAggregator {
     AggregateSignature signature = current.answers.addShare(member, answer.signature());
     if (signature != null) {
       current.certificate = new RollCallCertificate(answer.statement(), signature);
-      current.answers.requireAllValidators();
+      current.answers.setThreshold(config.validators().getSize());
       requests.forEach((requester, request) -> current.sendResult(requester, request.nonce()));
     }
   }

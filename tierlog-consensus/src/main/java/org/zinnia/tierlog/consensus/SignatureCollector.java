@@ -38,9 +38,9 @@ final class SignatureCollector {
     this.threshold = validators.getQuorum();
   }
 
-  /** Returns no further aggregate until every validator has a valid share. */
-  void requireAllValidators() {
-    threshold = validators.getSize();
+  /** Returns no further aggregate until {@code shareCount} validators have a valid share. */
+  void setThreshold(int shareCount) {
+    threshold = shareCount;
   }
 
   boolean hasShare(int member) {

@@ -79,12 +79,12 @@ final class TermChange {
         timeoutVote.round() == round
             ? timeoutVotes.addShare(sender, timeoutVote.signature())
             : null;
-    return sum == null ? null : new TimeoutCertificate(statement, sum);
+    return sum == null ? null : new TimeoutCertificate(statement, sum, null);
   }
 
   void poll(Progress progress) {
     if (nextTimeoutVote.restartIfExpired(config.baseTimeoutMs())) {
-      peers.broadcast(new EngineMessage.TimeoutVote(round, signature, progress));
+      peers.broadcast(new EngineMessage.TimeoutVote(round, signature, 0, progress));
     }
   }
 }

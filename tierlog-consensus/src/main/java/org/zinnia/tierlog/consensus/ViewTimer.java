@@ -4,12 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Decides when a validator gives up on the leader of its round. It takes no load signal.
+ * Decides when the leader of a round is late with a commit.
  *
  * <p>The leader has one timeout for each commit, counted from the previous commit or from this
- * validator's oldest uncommitted vote, whichever is earlier. A running leader always sends
- * something, so a silent one gets only half as long. A slow network looks like a series of slow
- * leaders, so the time for a round's first commit grows while rounds keep failing.
+ * validator's oldest uncommitted vote, whichever is earlier. A slow network looks like a series of
+ * slow leaders, so the time for a round's first commit grows while rounds keep failing.
  */
 final class ViewTimer {
   /** Liars lead several rounds in a row by chance, so this many failed rounds cause no backoff. */
@@ -42,7 +41,7 @@ final class ViewTimer {
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final EngineConfig config;
+  private final LeaderLimits limits;
   private final StepClock clock;
 
   /** The votes of this view that await their commit, oldest first. */
@@ -51,90 +50,78 @@ final class ViewTimer {
   private int failedRoundCount;
   private long coldUntilMs = Long.MIN_VALUE;
   private long earliestExpiryMs;
+  private long deliveredHeight;
   private long lastProgressMs;
-  private long lastMessageMs;
-  private long lastPollMs;
   private long timelySinceMs;
   private long workOverdueSinceMs = NEVER;
-  private boolean hasHeardLeader;
-  private boolean isConnectionLost;
   private boolean hasLeaderReportedLateness;
 
   private record SentVote(long height, long timeMs) {}
 
-  ViewTimer(EngineConfig config, StepClock clock) {
-    this.config = config;
-    this.clock = clock;
-    this.lastPollMs = clock.getNowMs();
+  ViewTimer(LeaderLimits limits) {
+    this.limits = limits;
+    this.clock = limits.clock();
     restartRound();
   }
 
   /** Lengthens the timeouts for a while. That matters only if a quorum needs cold validators. */
   void onRestart() {
-    coldUntilMs = clock.getNowMs() + (long) COLD_TIMEOUT_COUNT * config.baseTimeoutMs();
+    coldUntilMs = clock.getNowMs() + (long) COLD_TIMEOUT_COUNT * limits.getCommitTimeoutMs();
   }
 
   /** Rounds advance only by quorum, so the backoff does not grow while a quorum is absent. */
   void onNewRound() {
     failedRoundCount = Math.min(failedRoundCount + 1, FREE_ROUND_COUNT + MAX_BACKOFF_FACTOR - 1);
     boolean endsOutage =
-        clock.getNowMs() - lastProgressMs >= (long) OUTAGE_TIMEOUT_COUNT * config.baseTimeoutMs();
+        clock.getNowMs() - lastProgressMs
+            >= (long) OUTAGE_TIMEOUT_COUNT * limits.getCommitTimeoutMs();
     restartRound();
     if (endsOutage) {
-      deferFirstCommit((COLD_TIMEOUT_FACTOR - 1L) * config.baseTimeoutMs());
+      deferFirstCommit((COLD_TIMEOUT_FACTOR - 1L) * limits.getCommitTimeoutMs());
     }
   }
 
   private void restartRound() {
     lastProgressMs = clock.getNowMs();
     timelySinceMs = lastProgressMs;
-    earliestExpiryMs = lastProgressMs + (long) getBackoffFactor() * config.getFirstTimeoutMs();
+    earliestExpiryMs =
+        lastProgressMs + (long) getBackoffFactor() * limits.getFirstCommitTimeoutMs();
     onNewView();
   }
 
   void onNewView() {
     votes.clear();
-    hasHeardLeader = false;
+    deliveredHeight = 0;
     hasLeaderReportedLateness = false;
-    isConnectionLost = false;
-    lastMessageMs = clock.getNowMs();
   }
 
   /** Gives the leader {@code delayMs} more for its first commit, from now on. */
   void deferFirstCommit(long delayMs) {
     earliestExpiryMs =
-        Math.max(earliestExpiryMs, clock.getNowMs() + delayMs + config.getFirstTimeoutMs());
-  }
-
-  /** Gives the leader {@code delayMs} more to connect and to send a message, from now on. */
-  void deferFirstMessage(long delayMs) {
-    lastMessageMs = clock.getNowMs() + delayMs;
-    isConnectionLost = false;
-  }
-
-  void onLeaderMessage() {
-    hasHeardLeader = true;
-    lastMessageMs = clock.getNowMs();
+        Math.max(earliestExpiryMs, clock.getNowMs() + delayMs + limits.getFirstCommitTimeoutMs());
   }
 
   void onKeepalive(boolean isLate) {
-    onLeaderMessage();
     hasLeaderReportedLateness = isLate;
   }
 
-  /** Returns whether a vote above {@code certifiedHeight} is a timeout old. */
-  boolean isCertificateLate(long certifiedHeight) {
+  /** Reports another validator's vote, which may be unverified, to this validator as the leader. */
+  void onPeerVote(long height) {
+    deliveredHeight = Math.max(deliveredHeight, height);
+  }
+
+  /**
+   * Returns whether no other validator has followed a vote of this leader in time. One is enough,
+   * so neither a faulty third nor slow disks cause that, but a queue on the leader's link does.
+   */
+  boolean isDeliveryLate() {
     for (SentVote vote : votes) {
-      if (vote.height() > certifiedHeight) {
-        return clock.isDue(vote.timeMs() + config.baseTimeoutMs());
+      if (vote.height() > deliveredHeight) {
+        return clock.isDue(
+            vote.timeMs() + limits.getRoundTripMs() + 3L * limits.getKeepaliveIntervalMs());
       }
     }
     return false;
-  }
-
-  /** Expires the timer until the leader makes progress. */
-  void onConnectionLost() {
-    isConnectionLost = true;
   }
 
   /** Reports a vote for a proposal that needs a commit. Heights ascend. */
@@ -149,27 +136,16 @@ final class ViewTimer {
     votes.removeIf(vote -> vote.height() <= committedHeight);
     lastProgressMs = clock.getNowMs();
     hasLeaderReportedLateness = false;
-    isConnectionLost = false;
-    if (lastProgressMs - timelySinceMs >= (long) STABLE_TIMEOUT_COUNT * config.baseTimeoutMs()) {
+    if (lastProgressMs - timelySinceMs
+        >= (long) STABLE_TIMEOUT_COUNT * limits.getCommitTimeoutMs()) {
       failedRoundCount = 0;
       earliestExpiryMs = lastProgressMs;
     }
   }
 
-  /** Returns whether the leader is disconnected, or has sent nothing for too long. */
-  boolean pollSilence() {
-    // While this process was not scheduled, it could not receive anything.
-    long nowMs = clock.getNowMs();
-    long stallMs = Math.max(0, nowMs - lastPollMs - config.getKeepaliveIntervalMs());
-    lastMessageMs = Math.max(lastMessageMs, Math.min(nowMs, lastMessageMs + stallMs));
-    lastPollMs = nowMs;
-    clock.schedulePoll(nowMs + config.getKeepaliveIntervalMs());
-    long factor = Math.clamp(getBackoffFactor(), getColdFactor(), MAX_SILENCE_FACTOR);
-    int timeoutMs =
-        hasHeardLeader && factor == 1
-            ? config.getKeepaliveTimeoutMs()
-            : config.getSilenceTimeoutMs();
-    return isConnectionLost || clock.isDue(lastMessageMs + factor * timeoutMs);
+  /** Returns the factor by which failed rounds and cold code lengthen the keepalive timeout. */
+  int getSilenceFactor() {
+    return Math.clamp(getBackoffFactor(), getColdFactor(), MAX_SILENCE_FACTOR);
   }
 
   /**
@@ -183,10 +159,10 @@ final class ViewTimer {
     workOverdueSinceMs =
         isWorkOverdue || hasLeaderReportedLateness ? Math.min(workOverdueSinceMs, nowMs) : NEVER;
     long startMs = Math.min(lastProgressMs, votes.isEmpty() ? NEVER : votes.getFirst().timeMs());
-    long dueMs = Math.min(startMs + config.baseTimeoutMs(), workOverdueSinceMs);
+    long dueMs = Math.min(startMs + limits.getCommitTimeoutMs(), workOverdueSinceMs);
     long ownDelayMs =
-        Math.max((long) getColdFactor() * config.baseTimeoutMs(), SYNCS_PER_TIMEOUT * syncMs)
-            - config.baseTimeoutMs();
+        Math.max((long) getColdFactor() * limits.getCommitTimeoutMs(), SYNCS_PER_TIMEOUT * syncMs)
+            - limits.getCommitTimeoutMs();
     if (!clock.isDue(dueMs + ownDelayMs)) {
       return false;
     }

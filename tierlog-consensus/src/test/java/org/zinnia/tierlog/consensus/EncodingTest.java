@@ -54,7 +54,7 @@ class EncodingTest {
             new NewView(2, progress.timeoutVotes(), commit),
             new ViewAnswer(proposal.viewCertificate().statement(), vote.signature()),
             new ViewConflict(vote.getEngine(), view),
-            new EngineMessage.Keepalive(vote.getEngine(), view, true),
+            new EngineMessage.Keepalive(vote.getEngine(), view, 7, 3, true),
             new EngineMessage.LostQuorumVote(vote.getEngine(), vote.signature()),
             new Resignation(vote.getEngine(), view),
             new NonceRequest(vote.getEngine(), ValidatorFixture.NONCE, true),

@@ -89,7 +89,7 @@ class FollowerTest {
             new Progress(
                 genesis,
                 null,
-                new TimeoutCertificate(timeoutVotes, forge(forgery, timeoutVotes)))));
+                new TimeoutCertificate(timeoutVotes, forge(forgery, timeoutVotes), null))));
     fixture.deliver(
         senders.get(2),
         new Propose(later.proposal(), new ViewCertificate(answers, forge(forgery, answers))));

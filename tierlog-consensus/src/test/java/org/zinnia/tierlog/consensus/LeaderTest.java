@@ -214,7 +214,7 @@ class LeaderTest {
       fixture.engine.onMessage(
           sender, new ViewAnswer(new ViewStatement(vote.view(), vote), timeoutVote.signature()));
       fixture.engine.onMessage(
-          sender, new TimeoutVote(round, timeoutVote.signature(), timeoutVote.progress()));
+          sender, new TimeoutVote(round, timeoutVote.signature(), 0, timeoutVote.progress()));
       fixture.engine.onMessage(sender, new NonceRequest(engine, new Nonce(round, 0), false));
       host.sent.clear();
     }

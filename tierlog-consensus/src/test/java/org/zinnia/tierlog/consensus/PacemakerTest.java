@@ -6,7 +6,6 @@ import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.zinnia.tierlog.consensus.message.EngineMessage;
 import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
 import org.zinnia.tierlog.consensus.message.TimeoutCertificate;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
@@ -18,7 +17,11 @@ class PacemakerTest {
       new ValidatorFixture(new SigningCluster(4, 1), Tier.LANE, 1);
   private final Peers peers = fixture.createPeers();
   private final Pacemaker pacemaker =
-      new Pacemaker(fixture.config, fixture.createSafetyRules(), peers, fixture.clock, () -> {});
+      new Pacemaker(
+          new LeaderLimits(fixture.config, fixture.clock),
+          fixture.createSafetyRules(),
+          peers,
+          () -> {});
 
   @Test
   void commitsOfAnEarlierRoundDoNotRestartTheTimer() {
@@ -66,36 +69,20 @@ class PacemakerTest {
 
   @Test
   void onlyAQuorumOfTimeoutVotesAboutTheCurrentRoundIsACertificate() {
-    assertThat(pacemaker.onTimeoutVote(0, fixture.createTimeoutVote(0, 0))).isNull();
-    assertThat(pacemaker.onTimeoutVote(1, fixture.createTimeoutVote(1, 0))).isNull();
-    assertThat(pacemaker.onTimeoutVote(2, fixture.createTimeoutVote(2, 1))).isNull();
+    pacemaker.onTimeoutVote(0, fixture.createTimeoutVote(0, 0));
+    pacemaker.onTimeoutVote(1, fixture.createTimeoutVote(1, 0));
+    pacemaker.onTimeoutVote(2, fixture.createTimeoutVote(2, 1));
+    assertThat(pacemaker.assembleCertificate(null)).isNull();
 
-    TimeoutCertificate certificate = pacemaker.onTimeoutVote(3, fixture.createTimeoutVote(3, 0));
+    pacemaker.onTimeoutVote(3, fixture.createTimeoutVote(3, 0));
+    TimeoutCertificate certificate = pacemaker.assembleCertificate(null);
     assertThat(certificate.getNextRound()).isOne();
     assertThat(fixture.validators.verifyCertificate(certificate)).isTrue();
   }
 
-  @Test
-  void theSignersOfBothCertificatesAreLiveHoldersUntilTheNewViewProposes() {
-    fixture.startEngine(RecoveryStage.NONCE_COMMITTED);
-    QuorumCertificate base = fixture.certify(fixture.createProposal(View.FIRST, fixture.genesis));
-    fixture.engine.onVerifiedCertificate(base);
-    assertThat(fixture.engine.listLiveHolders()).isEmpty();
-
-    View view = fixture.findPeerView();
-    int leader = fixture.validators.getLeader(view);
-    fixture.deliver(leader, fixture.createNewView(view, base));
-    assertThat(fixture.engine.listLiveHolders()).hasSameElementsAs(fixture.others);
-
-    fixture.engine.acceptProposal(leader, fixture.createProposal(view, base));
-    assertThat(fixture.engine.listLiveHolders()).isEmpty();
-  }
-
   private void runWithKeepalives(View view, int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
-      fixture.deliver(
-          fixture.validators.getLeader(view),
-          new EngineMessage.Keepalive(fixture.validators.getEngine(), view, false));
+      fixture.deliver(fixture.validators.getLeader(view), fixture.createKeepalive(view, 0));
       fixture.runFor(1);
     }
   }

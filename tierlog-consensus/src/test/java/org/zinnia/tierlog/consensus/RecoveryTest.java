@@ -218,12 +218,12 @@ class RecoveryTest {
   }
 
   @Test
-  void sendsTimeoutVoteWhileRecoveringOnceTheLeaderIsSilentForHalfATimeout() {
+  void sendsTimeoutVoteWhileRecoveringOnceTheLeaderIsSilentForAThirdOfATimeout() {
     QuorumCertificate commit = commitNonce(fixture.genesis, new Nonce(8, 9));
     fixture.runFor(ValidatorFixture.TIMEOUT_MS / 4);
     fixture.deliver(leader, fixture.createProposal(View.FIRST, commit));
 
-    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2 - 1);
+    fixture.runFor(ValidatorFixture.TIMEOUT_MS / 3 - 1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isEmpty();
     fixture.runFor(1);
     assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
@@ -244,12 +244,12 @@ class RecoveryTest {
     Propose first = fixture.createProposal(View.FIRST, fixture.genesis);
     QuorumCertificate commit =
         fixture.certify(fixture.createProposal(View.FIRST, fixture.certify(first)));
-    for (int count = 0; count < 12; count++) {
+    for (int count = 0; count < 24; count++) {
       fixture.deliver(leader, new Heartbeat(commit));
-      fixture.runFor(ValidatorFixture.TIMEOUT_MS / 2);
+      fixture.runFor(ValidatorFixture.TIMEOUT_MS / 4);
     }
 
-    assertThat(fixture.host.takeSent(TimeoutVote.class)).isNotEmpty();
+    assertThat(fixture.host.timeoutCauses).isNotEmpty().doesNotContain(TimeoutCause.SILENCE);
   }
 
   @Test
@@ -257,8 +257,7 @@ class RecoveryTest {
     completeRollCall(ValidatorFixture.NONCE);
     fixture.runFor(STALL_MS - 1);
     for (int count = 0; count < 4; count++) {
-      fixture.deliver(
-          leader, new EngineMessage.Keepalive(fixture.validators.getEngine(), View.FIRST, false));
+      fixture.deliver(leader, fixture.createKeepalive(View.FIRST, 0));
       fixture.runFor(ValidatorFixture.TIMEOUT_MS / 4 - 1);
     }
 

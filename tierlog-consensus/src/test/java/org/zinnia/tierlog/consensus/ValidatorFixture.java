@@ -2,6 +2,7 @@ package org.zinnia.tierlog.consensus;
 
 import java.util.List;
 import org.zinnia.tierlog.consensus.message.EngineMessage;
+import org.zinnia.tierlog.consensus.message.EngineMessage.Keepalive;
 import org.zinnia.tierlog.consensus.message.EngineMessage.NewView;
 import org.zinnia.tierlog.consensus.message.EngineMessage.Propose;
 import org.zinnia.tierlog.consensus.message.EngineMessage.TimeoutVote;
@@ -135,7 +136,7 @@ final class ValidatorFixture {
 
   TimeoutCertificate certifyTimeoutVotes(long round) {
     TimeoutStatement statement = new TimeoutStatement(validators.getEngine(), round);
-    return new TimeoutCertificate(statement, signWithoutSelf(statement));
+    return new TimeoutCertificate(statement, signWithoutSelf(statement), null);
   }
 
   Vote createVote(int member, Propose message) {
@@ -143,9 +144,18 @@ final class ValidatorFixture {
     return new Vote(statement, cluster.sign(member, statement));
   }
 
+  /** Returns a keepalive that arrives without a delay. */
+  Keepalive createKeepalive(View view, int lagMs) {
+    return new Keepalive(validators.getEngine(), view, clock.getNowMs(), lagMs, false);
+  }
+
   TimeoutVote createTimeoutVote(int member, long round) {
+    return createTimeoutVote(member, round, 0);
+  }
+
+  TimeoutVote createTimeoutVote(int member, long round, int lagMs) {
     Bytes signature = cluster.sign(member, new TimeoutStatement(validators.getEngine(), round));
-    return new TimeoutVote(round, signature, new Progress(genesis, null, null));
+    return new TimeoutVote(round, signature, lagMs, new Progress(genesis, null, null));
   }
 
   EngineMessage.RollCallResult createRollCallResult(

@@ -5,20 +5,15 @@ import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.zinnia.tierlog.protocol.cluster.Parameters;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
-import org.zinnia.tierlog.protocol.cluster.Timing;
 
 class ViewTimerTest {
   private final ValidatorFixture fixture =
       new ValidatorFixture(new SigningCluster(4, 1), Tier.LANE, 1);
-  private final ViewTimer timer = new ViewTimer(fixture.config, fixture.clock);
-  private boolean isLeaderSilent;
+  private final ViewTimer timer = new ViewTimer(new LeaderLimits(fixture.config, fixture.clock));
   private boolean isWorkOverdue;
   private long syncMs;
 
@@ -34,54 +29,30 @@ class ViewTimerTest {
 
   @ParameterizedTest
   @CsvSource({"0, 1", "4, 1", "5, 2", "100, 4"})
-  void aSilentLeaderGetsHalfATimeoutAndAtMostTwo(int roundCount, int expectedHalfTimeouts) {
-    isLeaderSilent = true;
+  void failedRoundsLengthenTheKeepaliveTimeoutAtMostFourfold(int roundCount, int expectedFactor) {
     failRounds(roundCount);
-    assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedHalfTimeouts * (TIMEOUT_MS / 2L));
+    assertThat(timer.getSilenceFactor()).isEqualTo(expectedFactor);
   }
 
   @Test
-  void aLeaderThatWasHeardGetsOneRoundTripAndAKeepaliveIntervalOnAGlobalNetwork() {
-    EngineConfig config =
-        new EngineConfig(
-            fixture.config.validators(),
-            fixture.config.self(),
-            fixture.config.signer(),
-            50,
-            Timing.derive(Parameters.derive(350, 4, 1)));
-    StepClock clock = new StepClock(0, 0);
-    ViewTimer globalTimer = new ViewTimer(config, clock);
-    globalTimer.onLeaderMessage();
-
-    while (!globalTimer.pollSilence()) {
-      clock.setTime(clock.getNowMs() + 1, 0);
+  void thePaceLengthensTheTimeOfEveryCommit() {
+    fixture.clock.setPaceMs(260);
+    for (int height = 1; height <= 3; height++) {
+      timer.onProgress(height);
+      assertThat(measureTimeUntilExpiryMs()).isEqualTo(TIMEOUT_MS + 5 * 260);
     }
-
-    assertThat(clock.getNowMs()).isEqualTo(560).isLessThan(config.getSilenceTimeoutMs());
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 6", "true, 1"})
-  void onlyTheFirstLeaderAfterAnOutageGetsThreeTimeoutsUnlessItIsSilent(
-      boolean isSilent, int expectedHalfTimeouts) {
+  @Test
+  void onlyTheFirstLeaderAfterAnOutageGetsThreeTimeoutsUnlessItIsSilent() {
     assertThat(expiresWithin(TIMEOUT_MS)).isTrue();
     advanceTime(10 * TIMEOUT_MS);
-    timer.pollSilence();
     timer.onNewRound();
-    isLeaderSilent = isSilent;
-    assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedHalfTimeouts * (TIMEOUT_MS / 2L));
+    assertThat(timer.getSilenceFactor()).isOne();
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(3 * TIMEOUT_MS);
 
     timer.onNewRound();
-    isLeaderSilent = false;
     assertThat(measureTimeUntilExpiryMs()).isEqualTo(TIMEOUT_MS);
-  }
-
-  @Test
-  void aStallOfThisProcessDoesNotCountAsSilence() {
-    advanceTime(TIMEOUT_MS - 1);
-    assertThat(timer.pollSilence()).isFalse();
-    advanceTime(TIMEOUT_MS - 1);
-    assertThat(timer.pollSilence()).isTrue();
   }
 
   @ParameterizedTest
@@ -104,18 +75,6 @@ class ViewTimerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Bug 1191: the first commit that is a timeout late deposes a leader",
-      withExceptions = AssertionError.class)
-  void oneStallOfAFullPipelineIsTolerated() {
-    IntStream.rangeClosed(1, EngineConfig.PIPELINE_DEPTH).forEach(timer::onVote);
-    for (int height = 1; height <= EngineConfig.PIPELINE_DEPTH; height++) {
-      assertThat(expiresWithin(TIMEOUT_MS - 1)).as("height %d", height).isFalse();
-      timer.onProgress(height);
-    }
-  }
-
-  @Test
   void commitsOfEarlierProposalsDoNotExcuseALateOne() {
     timer.onVote(1);
     timer.onVote(2);
@@ -135,20 +94,24 @@ class ViewTimerTest {
   }
 
   @Test
-  void aLostConnectionExpiresTheTimerUntilTheLeaderCommits() {
-    failRounds(100);
-    timer.onConnectionLost();
-    assertThat(measureTimeUntilExpiryMs()).isOne();
-    timer.onProgress(1);
-    assertThat(expiresWithin(TIMEOUT_MS - 1)).isFalse();
+  void slowOwnSyncsLengthenTheTimeoutOnlyOfALeaderThatRuns() {
+    syncMs = 250;
+    assertThat(measureTimeUntilExpiryMs()).isEqualTo(4000);
+    assertThat(timer.getSilenceFactor()).isOne();
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 4000", "true, 350"})
-  void slowOwnSyncsLengthenTheTimeoutOnlyOfALeaderThatRuns(boolean isSilent, long expectedMs) {
-    syncMs = 250;
-    isLeaderSilent = isSilent;
-    assertThat(measureTimeUntilExpiryMs()).isEqualTo(expectedMs);
+  @Test
+  void aLeadersProposalIsLateUntilAnyOtherValidatorVotesForIt() {
+    timer.onVote(1);
+    timer.onVote(2);
+    advanceTime(ValidatorFixture.ROUND_TRIP_MS);
+    assertThat(timer.isDeliveryLate()).isFalse();
+
+    advanceTime(TIMEOUT_MS / 3);
+    timer.onPeerVote(1);
+    assertThat(timer.isDeliveryLate()).isTrue();
+    timer.onPeerVote(2);
+    assertThat(timer.isDeliveryLate()).isFalse();
   }
 
   @Test
@@ -184,10 +147,7 @@ class ViewTimerTest {
   private boolean expiresWithin(int durationMs) {
     for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
       advanceTime(1);
-      if (!isLeaderSilent) {
-        timer.onLeaderMessage();
-      }
-      if (timer.pollSilence() || timer.pollLateness(isWorkOverdue, syncMs)) {
+      if (timer.pollLateness(isWorkOverdue, syncMs)) {
         return true;
       }
     }

@@ -259,11 +259,6 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   }
 
   @Override
-  public boolean isSendingChunks() {
-    return publisher.isSendingChunks();
-  }
-
-  @Override
   public boolean isBodyArriving() {
     return lane.isBodyArriving();
   }

@@ -57,7 +57,7 @@ final class LaneMessageForger {
             new VoteStatement(engine, view, chooseRef(recent), chooseRef(recent)), signature);
     TimeoutCertificate timeoutVotes =
         new TimeoutCertificate(
-            new TimeoutStatement(engine, Math.max(0, view.round() - 1)), signature);
+            new TimeoutStatement(engine, Math.max(0, view.round() - 1)), signature, null);
     return switch (random.nextInt(6)) {
       case 0 -> new Agreement(new Heartbeat(certificate));
       case 1 -> new Agreement(new Report(new Progress(observed.getJustify(), null, timeoutVotes)));

@@ -90,10 +90,16 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** To candidates of the round after {@code round}. It is answered with a {@link Report}. */
-  record TimeoutVote(long round, Bytes signature, Progress progress) implements WithProgress {
+  /**
+   * To candidates of the round after {@code round}. It is answered with a {@link Report}.
+   *
+   * @param lagMs how late the sender's timers fire, or the maximum if it has yet to catch up
+   */
+  record TimeoutVote(long round, Bytes signature, int lagMs, Progress progress)
+      implements WithProgress {
     public TimeoutVote {
       Checks.checkRange("round", round, 0, Limits.MAX_COUNTER - 1);
+      Checks.checkRange("lagMs", lagMs, 0, Integer.MAX_VALUE);
     }
   }
 
@@ -137,11 +143,19 @@ public sealed interface EngineMessage extends Encodable {
   }
 
   /**
-   * From a leader that has announced no certificate lately. It overtakes batches and hubs.
+   * From the leader, at short intervals. It overtakes batches and hubs.
    *
-   * @param isLate whether one of its proposals has had no certificate for a timeout
+   * @param sentMs the time on the leader's monotonic clock
+   * @param lagMs how late the leader's timers fire
+   * @param isLate whether one of its proposals has reached no other validator in time
    */
-  record Keepalive(EngineId engine, View view, boolean isLate) implements EngineMessage {
+  record Keepalive(EngineId engine, View view, long sentMs, int lagMs, boolean isLate)
+      implements EngineMessage {
+    public Keepalive {
+      Checks.checkRange("sentMs", sentMs, 0, Limits.MAX_COUNTER);
+      Checks.checkRange("lagMs", lagMs, 0, Integer.MAX_VALUE);
+    }
+
     @Override
     public EngineId getEngine() {
       return engine;

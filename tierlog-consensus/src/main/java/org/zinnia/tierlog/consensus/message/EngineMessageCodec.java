@@ -60,11 +60,17 @@ final class EngineMessageCodec {
       case Vote m -> m.encodeFields(out.writeByte(VOTE));
       case Heartbeat m -> out.writeByte(HEARTBEAT).write(m.highest());
       case Keepalive m ->
-          out.writeByte(KEEPALIVE).write(m.engine()).write(m.view()).writeBoolean(m.isLate());
+          out.writeByte(KEEPALIVE)
+              .write(m.engine())
+              .write(m.view())
+              .writeLong(m.sentMs())
+              .writeInt(m.lagMs())
+              .writeBoolean(m.isLate());
       case TimeoutVote m ->
           out.writeByte(TIMEOUT_VOTE)
               .writeLong(m.round())
               .writeFixedBytes(m.signature())
+              .writeInt(m.lagMs())
               .write(m.progress());
       case RoundStart m -> out.writeByte(ROUND_START).write(m.progress());
       case Report m -> out.writeByte(REPORT).write(m.progress());
@@ -111,8 +117,11 @@ final class EngineMessageCodec {
       case PROPOSE -> new Propose(Proposal.decode(in), in.readOptional(ViewCertificate::decode));
       case VOTE -> Vote.decodeFields(in);
       case HEARTBEAT -> new Heartbeat(QuorumCertificate.decode(in));
-      case KEEPALIVE -> new Keepalive(EngineId.decode(in), View.decode(in), in.readBoolean());
-      case TIMEOUT_VOTE -> new TimeoutVote(in.readLong(), readSignature(in), Progress.decode(in));
+      case KEEPALIVE ->
+          new Keepalive(
+              EngineId.decode(in), View.decode(in), in.readLong(), in.readInt(), in.readBoolean());
+      case TIMEOUT_VOTE ->
+          new TimeoutVote(in.readLong(), readSignature(in), in.readInt(), Progress.decode(in));
       case ROUND_START -> new RoundStart(Progress.decode(in));
       case REPORT -> new Report(Progress.decode(in));
       case NEW_VIEW ->

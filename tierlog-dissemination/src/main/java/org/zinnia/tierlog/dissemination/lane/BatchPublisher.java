@@ -59,10 +59,6 @@ public final class BatchPublisher {
     return chunks.selectBody(height, mempool);
   }
 
-  public boolean isSendingChunks() {
-    return chunks != null && chunks.hasTransfer();
-  }
-
   /** Sends the chunks that are due, if this replica leads {@code view}. */
   public void pollChunks(View view) {
     if (sender == null || !view.equals(sender.getView())) {

@@ -19,6 +19,7 @@ import org.zinnia.tierlog.lab.simulation.LoadFault;
 import org.zinnia.tierlog.lab.simulation.LoadResult;
 import org.zinnia.tierlog.lab.simulation.LoadScenario;
 import org.zinnia.tierlog.lab.simulation.LoadSimulation;
+import org.zinnia.tierlog.lab.simulation.invariant.InvariantViolation;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import picocli.CommandLine.Command;
@@ -178,6 +179,11 @@ final class SimulateLoadCommand implements Callable<Integer> {
           LoadReport.formatSummary(result)
               + (hasDetails ? "\n" + LoadReport.formatDetails(result, network) : ""));
       return result;
+    } catch (InvariantViolation e) {
+      printText(
+          "%s seed %d violates %s: %s"
+              .formatted(fault, runSeed, e.getInvariantName(), e.getMessage()));
+      throw e;
     } catch (RuntimeException e) {
       StringWriter trace = new StringWriter();
       e.printStackTrace(new PrintWriter(trace));

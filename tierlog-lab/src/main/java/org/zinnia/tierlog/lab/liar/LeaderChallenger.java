@@ -96,7 +96,7 @@ final class LeaderChallenger extends Behavior {
             self, validators, new TimeoutStatement(validators.getEngine(), round));
     sendToOthers(
         validators.getCandidates(round + 1).stream().limit(CANDIDATE_COUNT).toList(),
-        new EngineMessage.TimeoutVote(round, signature, new Progress(genesis, null, null)));
+        new EngineMessage.TimeoutVote(round, signature, 0, new Progress(genesis, null, null)));
     context.reportDeviation(Deviation.FALSE_TIMEOUT_VOTE);
     if (round > 0) {
       sendToOthers(

@@ -20,6 +20,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedKeys;
 import org.zinnia.tierlog.lab.simulation.cluster.Usage;
 import org.zinnia.tierlog.lab.simulation.invariant.LogsAgree;
 import org.zinnia.tierlog.lab.simulation.invariant.NoFalseAccusation;
+import org.zinnia.tierlog.lab.simulation.invariant.RoundsEndByRule;
 import org.zinnia.tierlog.ordering.block.TopLayer;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.log.BundleHeader;
@@ -105,7 +106,13 @@ public final class LoadSimulation {
         scenario.capacityMegabytesPerS() / (scenario.hasBusyHosts() ? BUSY_HOST_SLOWDOWN : 1);
     cluster.limitProcessors(() -> capacity * random.nextDouble(1 - spread, 1 + spread));
     cluster.getMachines().forEach(this::restoreUpload);
-    List.of(stageTimer, leaderChanges, trafficMeter, new LogsAgree(), new NoFalseAccusation())
+    List.of(
+            stageTimer,
+            leaderChanges,
+            trafficMeter,
+            new LogsAgree(),
+            new NoFalseAccusation(),
+            new RoundsEndByRule(cluster))
         .forEach(cluster::addObserver);
   }
 

@@ -15,6 +15,7 @@ import org.zinnia.tierlog.lab.simulation.cluster.SimulatedClient;
 import org.zinnia.tierlog.lab.simulation.invariant.AllReplicasRecover;
 import org.zinnia.tierlog.lab.simulation.invariant.Invariant;
 import org.zinnia.tierlog.lab.simulation.invariant.InvariantViolation;
+import org.zinnia.tierlog.lab.simulation.invariant.LeasesNeedQuorum;
 import org.zinnia.tierlog.lab.simulation.invariant.NoViewChange;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -46,6 +47,9 @@ public final class Simulation {
       cluster.addObserver(new TracePrinter(cluster.getScheduler(), trace));
     }
     invariants.forEach(cluster::addObserver);
+    if (!scenario.cluster().hasGovernance() && !scenario.cluster().hasObservers()) {
+      cluster.addObserver(new LeasesNeedQuorum(cluster));
+    }
     if (scenario.faultKinds().isEmpty()
         && scenario.diskLoss() == DiskLossChaos.Extent.NONE
         && !scenario.cluster().hasGovernance()

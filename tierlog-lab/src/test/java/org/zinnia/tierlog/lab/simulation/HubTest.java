@@ -154,27 +154,16 @@ class HubTest {
   }
 
   @Test
-  void aLeaderWhoseOwnLinkDelaysEveryVoteResigns() {
+  void aLeaderWhoseOwnLinkDelaysEveryVoteIsReplacedOnce() {
     Cluster cluster = startCluster(SPEC);
     Machine slowLeader = cluster.getSite(leader);
     Machine follower = cluster.getSite((leader + 1) % MEMBER_COUNT);
     cluster.getMachines().forEach(cluster.getNetwork()::restoreUpload);
     cluster.getNetwork().limitUpload(slowLeader, 0.6);
-    List<Integer> resignedMembers = new ArrayList<>();
-    cluster.addObserver(
-        new Observer() {
-          @Override
-          public void onMessageSent(
-              Machine machine, Collection<Integer> members, PeerMessage message) {
-            if (message instanceof PeerMessage.Agreement(EngineMessage.Resignation _)) {
-              resignedMembers.add(machine.getMember());
-            }
-          }
-        });
 
     cluster.getScheduler().runFor(1500);
 
-    assertThat(resignedMembers).containsOnly(leader);
+    assertThat(follower.getStatus().topLayerView().round()).isOne();
     assertThat(follower.getStatus().topLayerLeader()).isNotEqualTo(leader);
   }
 

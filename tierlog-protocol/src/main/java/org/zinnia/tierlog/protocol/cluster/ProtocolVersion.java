@@ -114,6 +114,9 @@ public final class ProtocolVersion {
   /** From this version on, the state is a tree of small leaves for each table. */
   public static final int ROW_TREES = 6;
 
+  /** From this version on, a validator may store a timeout certificate that a majority signed. */
+  public static final int MAJORITY_TIMEOUTS = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 

@@ -22,6 +22,7 @@ public final class ValidatorSet {
   private final EngineId engine;
   private final Hash clusterId;
   private final Hash voteContext;
+  private final int version;
 
   private final List<Integer> members;
 
@@ -42,6 +43,7 @@ public final class ValidatorSet {
     this.engine = engine;
     this.clusterId = epoch.getClusterId();
     this.voteContext = epoch.getVoteContext();
+    this.version = epoch.getConfiguration().version();
 
     this.members = members;
     this.schedule = new LeaderSchedule(epoch, engine, members, busyMembers);
@@ -74,6 +76,11 @@ public final class ValidatorSet {
 
   public int getQuorum() {
     return Quorums.getQuorum(getSize());
+  }
+
+  /** Returns how many timeout votes end a round that has a commit certificate. */
+  public int getEarlyTimeoutThreshold() {
+    return version >= ProtocolVersion.MAJORITY_TIMEOUTS ? getSize() / 2 + 1 : getQuorum();
   }
 
   /** Returns the member's index in this set, or -1. */

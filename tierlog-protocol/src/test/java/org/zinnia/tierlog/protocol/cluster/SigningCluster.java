@@ -42,16 +42,20 @@ public final class SigningCluster {
   }
 
   public SigningCluster(int memberCount, int committeeCount, long epochDurationMs) {
-    this(memberCount, committeeCount, epochDurationMs, List.of("east"));
+    this(memberCount, committeeCount, epochDurationMs, List.of("east"), ProtocolVersion.LATEST);
   }
 
   /** Deals the members to {@code regions} in turn. */
   public SigningCluster(int memberCount, int committeeCount, List<String> regions) {
-    this(memberCount, committeeCount, Limits.MAX_COUNTER, regions);
+    this(memberCount, committeeCount, Limits.MAX_COUNTER, regions, ProtocolVersion.LATEST);
   }
 
   private SigningCluster(
-      int memberCount, int committeeCount, long epochDurationMs, List<String> regions) {
+      int memberCount,
+      int committeeCount,
+      long epochDurationMs,
+      List<String> regions,
+      int version) {
     Ed25519Scheme ed25519 = SampleCluster.CRYPTO.ed25519();
     voteSigners =
         IntStream.range(0, memberCount).mapToObj(SampleCluster::createVoteSigner).toList();
@@ -68,8 +72,14 @@ public final class SigningCluster {
                 .withEpochDurationMs(epochDurationMs),
             IntStream.range(0, memberCount)
                 .mapToObj(id -> createMember(id, regions.get(id % regions.size())))
-                .toList());
+                .toList(),
+            version);
     epoch = Epoch.createFirst(genesis, new Crypto(bls, ed25519));
+  }
+
+  /** Creates a cluster with one committee, at the protocol version {@code version}. */
+  public static SigningCluster createAtVersion(int memberCount, int version) {
+    return new SigningCluster(memberCount, 1, Limits.MAX_COUNTER, List.of("east"), version);
   }
 
   public static Hash createHash(long value) {

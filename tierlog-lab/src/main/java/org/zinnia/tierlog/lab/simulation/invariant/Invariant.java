@@ -21,6 +21,7 @@ public interface Invariant extends Observer {
         new SyncedBeforeSent(),
         new SignaturesFollowRules(cluster),
         new RecoversBeforeSigning(cluster),
+        new RoundsEndByRule(cluster),
         new NoFalseAccusation(),
         new NoBusyLoop(),
         // Last, since its read at a start can cause a repair before the others have run.

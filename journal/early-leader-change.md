@@ -1,0 +1,60 @@
+# Finding a dead or slow leader early
+
+## Problem
+
+On 300 machines a paused leader of tier 2 stopped the log for 0.7 s. Half of that was the silence limit, and the timeout certificate then needed every live validator, also the farthest.
+Leaders on hosts that withheld over 1.4 cores [kept their lanes](where-the-time-goes.md), because they missed no deadline. Two monitors of the leader's uplink had 156 lines.
+
+## Design
+
+[The engine's page](../docs/internals/consensus.md#timeouts) has the rules: the age of keepalives, the lag of the leader's timers, a majority of timeout votes, and slow candidates last.
+No voting rule changed. The Spin model already lets a validator enter any view at any time, so it covers any number of timeout votes.
+
+## What each change gains alone
+
+`simulate load --members 28 --committees 4 --load-mb-s 4 --fault pause:even`. The mean over eight seeds of the worst second's p99, in ms. Seeds differ by 200 ms, and by 800 ms on busy hosts.
+
+| Build | Quiet hosts | `--busy-hosts` |
+|---|---|---|
+| **Age limit of 238 ms, and a majority** | **1,371** | **1,846** |
+| The earlier limit of 358 ms | 1,474 | 1,895 |
+| A quorum instead of the majority | 1,387 | 1,922 |
+| A limit of 159 ms | 1,331 | 1,709 |
+
+The gains are small. A crash, which is noticed at once, costs only about 170 ms less than a pause now does. The rest is the slower rounds of a bare quorum, and the bundles that are sent again.
+The shortest limit was not taken, since a stall of a quarter timeout then deposes a leader, which `LeaderStallTest` forbids.
+
+| Fault, six seeds, before streams were kept to two lanes | Release 0.5.0 | Keepalives and a majority, no uplink monitors | With the first vote instead of them |
+|---|---|---|---|
+| `pause:leaders` | 1,060 | 958 | |
+| `throttle_upload:leaders` after 7 s of load | 1,535 | 1,417 | **1,077** |
+| The same after 4 s | 1,547 | 2,228 | Not run |
+
+In a view's first 5 s a lane's leader reports no slow link, since it drains a backlog. A link that fails just then is found only by the commit timer, which is a loss against the release.
+
+Under `throttle_cpu:leaders` the age never reaches its limit, since a leader stops for only 18 ms at a time. The lag replaces all five leaders within 1.2 to 2.5 s.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The age alone, for throttled links | Keepalives overtake batches on a fair queue, so lanes took 1.1 to 2.0 s |
+| A keepalive to every validator in each interval, and a fixed age limit | Goodput in an overload of 100 members fell from 16 MB/s to between 10 and 14. Saturated leaders' keepalives were 200 to 350 ms old, so they were deposed. Busy leaders now send half as many, and a validator's own lag widens its limit |
+| Keeping a timeout vote for two timeouts | Two late commits 0.7 s apart added up to a quorum |
+| A majority with hubs | Rejected on paper. 99 liars need 52 correct validators, and lying hubs serve 67 |
+| A majority with any certificate of the round, which is not stored | Rejected on paper. After a power cut, those who had entered the next round could not prove it to the rest, and neither side would have a quorum. The commit is stored with the timeout votes |
+| **Keeping the leaders through a split** | Slower. See below |
+
+## Leaders after an outage
+
+We expected the leader changes at a split's end to delay the recovery. The first attempt ignored timeout votes for a while after a new voter had appeared. It kept few leaders, since the
+first certificate from the other side ended the outage before the votes were counted. An upper bound was then measured with a build that never ends a round.
+
+| `--load-mb-s 12 --fault split`, six seeds | Worst second after the healing, ms |
+|---|---|
+| No leader changes | 3,239 (2,875 to 3,443) |
+| A quorum ends a round | 2,983 (2,523 to 3,577) |
+| A majority does | **2,700** (2,307 to 3,065) |
+
+We infer that an old leader's windows have collapsed, and that it waits for its retransmission timer, while a new one starts with a reserve. That was not traced. Nothing was kept.
+After a power cut a leader cannot stay, because it may have forgotten a proposal of its view.
