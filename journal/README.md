@@ -11,6 +11,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 - [Credits instead of inferred load](credits.md)
 - [Two ways to feed a lane](lane-feeding.md)
 - [One view timer](view-timer.md)
+- [Finding a dead or slow leader early](early-leader-change.md)
 - [Shortening the commit path](commit-path.md)
 - [The voting path of tier 2](voting-path.md)
 - [Certifying outcomes promptly](prompt-outcomes.md)

@@ -34,6 +34,23 @@ In a view's first 5 s a lane's leader reports no slow link, since it drains a ba
 
 Under `throttle_cpu:leaders` the age never reaches its limit, since a leader stops for only 18 ms at a time. The lag replaces all five leaders within 1.2 to 2.5 s.
 
+## Real processes
+
+`benchmarks/fault-latency` on a quiet 32-core machine: 28 members at 10,000/s, three runs each. The build had this change, the pace and two lanes in use, but neither the new relay nor the shorter voting path.
+The release's runs were on another such machine, and did not alternate with these. The figures therefore show the three changes together.
+
+| Row | Release 0.5.0 | This build | Target |
+|---|---|---|---|
+| `third/pause`, worst second in ms | 1,375, 1,375, 1,520 | 1,152, 1,156, 1,236 | 1,500; aim for 1,000 |
+| `third/stall` | 2,067, 1,732, 2,189 | **1,824**, 1,342, **2,094** | 1,800 |
+| `slow-leaders`, times the normal p99 | 1.9 in one similar run | 1.11, 0.96, 1.22 | 1.25 |
+| `round-trips`, p99 in ms | | 983, 911, 917, with no leader change | Leader changes end |
+
+- The 0.96 is too good, since that run's normal p99 was still 500 ms. While the old leaders were throttled, p99 was 470 to 500 ms in all three runs, against about 400 without a fault.
+- With stalls on every host of a bare quorum, each round waits for the stalled one: the median was 0.7 to 0.9 s throughout. The worst seconds were not at the first leader change.
+- **One run missed P4 in its warm-up.** 1,911 instructions from the first seconds of load on cold JVMs took over 5 s; the first few took 5.3 to 5.7 s. It was not traced. That run had 79 timeout votes for a high lag, and 13 for inclusion deadlines.
+  With 40 cold replicas on four cores, the lag caused 158 of 350 timeout votes. The tolerated lag has since grown by the pace, which was not measured again.
+
 ## What failed
 
 | Attempt | Result |
@@ -41,6 +58,7 @@ Under `throttle_cpu:leaders` the age never reaches its limit, since a leader sto
 | The age alone, for throttled links | Keepalives overtake batches on a fair queue, so lanes took 1.1 to 2.0 s |
 | A keepalive to every validator in each interval, and a fixed age limit | Goodput in an overload of 100 members fell from 16 MB/s to between 10 and 14. Saturated leaders' keepalives were 200 to 350 ms old, so they were deposed. Busy leaders now send half as many, and a validator's own lag widens its limit |
 | Keeping a timeout vote for two timeouts | Two late commits 0.7 s apart added up to a quorum |
+| Assembling the certificate in every poll | The message fuzzer never ended. We infer that a corrupted committee had certified the last possible round, which cannot end, so each poll asked for another. The votes are now used once |
 | A majority with hubs | Rejected on paper. 99 liars need 52 correct validators, and lying hubs serve 67 |
 | A majority with any certificate of the round, which is not stored | Rejected on paper. After a power cut, those who had entered the next round could not prove it to the rest, and neither side would have a quorum. The commit is stored with the timeout votes |
 | **Keeping the leaders through a split** | Slower. See below |
@@ -58,3 +76,8 @@ first certificate from the other side ended the outage before the votes were cou
 
 We infer that an old leader's windows have collapsed, and that it waits for its retransmission timer, while a new one starts with a reserve. That was not traced. Nothing was kept.
 After a power cut a leader cannot stay, because it may have forgotten a proposal of its view.
+
+## Not built
+
+- **A first proposal that is also the claim.** It would save a round trip, about 0.1 s in the traces, and changes a voting rule.
+- **One short deadline for each tier.** `delay_work` therefore still costs about 4.5 s.
