@@ -156,7 +156,7 @@ public final class ParentSelector {
     long delayMs =
         computeBaseDelayMs(byteCount)
             << Math.clamp(changeCount - FREE_CHANGE_COUNT, 0, MAX_BACKOFF_EXPONENT);
-    return Math.min(delayMs + peers.computeCongestionMs(), 2L * timing.laneTimeoutMs());
+    return Math.min(delayMs + peers.computeCongestionMs(), timing.laneTimeoutMs());
   }
 
   public void setLeader(int member) {
@@ -192,9 +192,7 @@ public final class ParentSelector {
     BatchOffer batch = push.createOffer();
     offersByPeer.values().removeIf(offers -> offers.newest().batch().batch().equals(batch.batch()));
     Long requestedMs = requestTimesMs.remove(sender);
-    if (requestedMs != null && !peers.isRemote(sender)) {
-      peers.recordService(sender, clock.getNowMs() - requestedMs);
-    }
+    if (requestedMs != null && clock.getNowMs() - requestedMs >= computeDistanceMs(sender)) { peers.recordService(sender, clock.getNowMs() - requestedMs - computeDistanceMs(sender)); }
     // The leader's small batches overtake the large ones, which pass through a hub.
     boolean isShortcut =
         sender == leader && parent != leader && !RelayPlan.isLarge(committee, push.proposal());

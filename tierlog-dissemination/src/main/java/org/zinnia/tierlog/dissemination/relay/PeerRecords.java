@@ -34,7 +34,11 @@ public final class PeerRecords {
   private final @Nullable String ownRegion;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
-  private final SequencedMap<Integer, Sample> samples = new LinkedHashMap<>();
+  /** By peer, oldest first: the latest times from a subscription to its first push. */
+ private final SequencedMap<Integer, Long> samplesMs = new LinkedHashMap<>();
+
+ private long serviceMs;
+ private long serviceExpiryMs;
 
   private long polledMs;
 
@@ -42,7 +46,7 @@ public final class PeerRecords {
   private long backlogEndMs;
   private long backlogGapMs;
 
-  private record Sample(long serviceMs, long expiryMs) {}
+  
 
   private static final class Peer {
     int subscriberCount;
@@ -112,29 +116,27 @@ public final class PeerRecords {
   }
 
   /**
-   * Returns how long even the quickest of the latest new parents has taken to push a batch that it
-   * held. That is congestion, which another parent would not cure, and which one liar cannot feign.
+   * Returns how long most of the latest new parents have taken to push a batch that they held. That
+   * is congestion, which another parent would not cure, and which one liar cannot feign.
    */
   private long computeServiceMs() {
-    long serviceMs = Long.MAX_VALUE;
-    for (Sample sample : samples.values()) {
-      serviceMs =
-          clock.getNowMs() < sample.expiryMs()
-              ? Math.min(serviceMs, sample.serviceMs())
-              : serviceMs;
-    }
-    return serviceMs == Long.MAX_VALUE ? 0 : serviceMs;
+    return clock.getNowMs() < serviceExpiryMs ? serviceMs : 0;
   }
 
-  /** Reports the time from a subscription to the first push of {@code peer}. */
-  void recordService(int peer, long serviceMs) {
-    samples.putLast(peer, new Sample(serviceMs, clock.getNowMs() + getMemoryMs()));
-    if (samples.size() > MAX_SAMPLE_COUNT) {
-      samples.pollFirstEntry();
+/** Reports the time from a subscription to the first push of {@code peer}. */
+  void recordService(int peer, long sampleMs) {
+    if (clock.getNowMs() >= serviceExpiryMs) {
+      samplesMs.clear();
     }
+    samplesMs.putLast(peer, sampleMs);
+    if (samplesMs.size() > MAX_SAMPLE_COUNT) {
+      samplesMs.pollFirstEntry();
+    }
+    serviceMs = samplesMs.values().stream().sorted().toList().get((samplesMs.size() - 1) / 2);
+    serviceExpiryMs = clock.getNowMs() + getMemoryMs();
   }
 
-  /** Reports that {@code peer} has offered a batch, and has not pushed it in time. */
+/** Reports that {@code peer} has offered a batch, and has not pushed it in time. */
   void recordFailure(int peer) {
     Peer record = getPeer(peer);
     record.avoidedUntilMs =
