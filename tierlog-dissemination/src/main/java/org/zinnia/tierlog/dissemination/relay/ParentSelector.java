@@ -211,15 +211,14 @@ public final class ParentSelector {
                 || RelayPlan.isLarge(committee, push.proposal()));
     if (isPlannedPush && isTryingPlannedParent) {
       isTryingPlannedParent = false;
-      if (isNew) {
-        changeParent(plannedParent);
+      // The plan is balanced, which matters more in an overload than who is first.
+ if (isNew || peers.isOverloaded()) { changeParent(plannedParent);
       }
     } else if (isNew
         && parent != plannedParent
         && plannedParent != RelayPlan.NONE
         && clock.getNowMs() >= returnMs
-        && offersByPeer.isEmpty()
-        && !isPaused) {
+        && (offersByPeer.isEmpty() || peers.isOverloaded()) && !isPaused) {
       postponeReturn();
       isTryingPlannedParent = true;
       sendSubscription(plannedParent, getReceivedRank());

@@ -110,8 +110,7 @@ public final class PeerRecords {
    * and a change of parent only adds copies and hops. A false report gains a liar that one delay.
    */
   long computeCongestionMs() {
-    long overloadMs =
-        isOverloaded.getAsBoolean() ? clock.applyPace(epoch.getTiming()).laneTimeoutMs() / 2 : 0;
+    long overloadMs = isOverloaded() ? clock.applyPace(epoch.getTiming()).laneTimeoutMs() / 2 : 0;
     return Math.max(overloadMs, SERVICE_FACTOR * computeServiceMs());
   }
 
@@ -143,7 +142,11 @@ public final class PeerRecords {
         clock.getNowMs() + (getMemoryMs() << Math.min(record.failureCount++, MAX_BACKOFF_EXPONENT));
   }
 
-  boolean isAvoided(int peer) {
+  boolean isOverloaded() {
+ return isOverloaded.getAsBoolean();
+}
+
+boolean isAvoided(int peer) {
     return clock.getNowMs() < getPeer(peer).avoidedUntilMs;
   }
 
