@@ -52,6 +52,8 @@ final class LaneRepair {
   /** Of the last header that the leader has sent this validator without its body. */
   private Rank announcedRank = new Rank(View.FIRST, 0);
 
+ private int announcedBytes;
+
   // One such batch at a time measures by how much a push follows its header.
   private @Nullable ProposalRef timedBatch;
   private long timedHeaderMs;
@@ -134,6 +136,7 @@ final class LaneRepair {
 
   void onLargeHeader(Proposal batch) {
     announcedRank = new Rank(batch.getView(), batch.getHeight());
+ announcedBytes = batch.getBatch().byteCount();
     if (timedBatch == null || chain.hasReached(timedBatch)) {
       timedBatch = batch.getRef();
       timedHeaderMs = clock.getNowMs();
@@ -245,13 +248,15 @@ final class LaneRepair {
       waitMs =
           parents.hasOffers()
               ? OFFERED_DELAY_FACTOR * getFetchDelayMs()
-              : getFetchDelayMs() + 2 * bodyLagMs;
+              : getFetchDelayMs() + 2 * Math.max(bodyLagMs, ParentSelector.computeTransferMs(announcedBytes));
     }
-    boolean isDue =
+    // Only a leader without a backlog can serve its committee in place of failed hubs.
+ boolean isLeaderIdle = announcedBytes <= ParentSelector.MAX_NORMAL_BYTES;
+ boolean isDue =
         isCatchingUp
             ? isRelayBehind || clock.isDue(missingSinceMs + getFetchDelayMs())
             : hasPushPassed
-                || (isRelayBehind && !parents.hasOffers() && (isForVote || parents.isPaused()))
+                || (isRelayBehind && !parents.hasOffers() && ((isForVote && isLeaderIdle) || parents.isPaused()))
                 || isFetchDue(waitMs);
     if (isDue
         && (isRelayBehind || hasPushPassed || clock.isDue(notBeforeMs))

@@ -40,7 +40,7 @@ public final class ParentSelector {
    * Larger batches show a backlog. Links are then saturated, and needless changes of parent cost a
    * fifth of the throughput.
    */
-  private static final int MAX_NORMAL_BYTES = 256 << 10;
+  public static final int MAX_NORMAL_BYTES = 256 << 10;
 
   private static final int BACKLOG_BYTES_PER_MS = 2500;
 
@@ -331,9 +331,11 @@ public final class ParentSelector {
   private long computeBaseDelayMs(int byteCount) {
     return Math.max(MIN_DELAY_MS, epoch.getTiming().laneIntervalMs() / DELAYS_PER_BATCH)
         + (long) clock.getPaceMs()
-        + byteCount / COPY_BYTES_PER_MS
-        + Math.max(0, byteCount - MAX_NORMAL_BYTES) / BACKLOG_BYTES_PER_MS;
-  }
+        + computeTransferMs(byteCount); }
+
+ /** Returns how long one hop of a batch may take. */
+ public static long computeTransferMs(int byteCount) {
+ return byteCount / COPY_BYTES_PER_MS + Math.max(0, byteCount - MAX_NORMAL_BYTES) / BACKLOG_BYTES_PER_MS; }
 
   /** Offers stay unverified until one would change the parent. */
   private boolean verifyOffer(Offer offer) {
