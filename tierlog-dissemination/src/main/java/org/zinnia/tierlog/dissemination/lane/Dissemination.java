@@ -19,6 +19,7 @@ import org.zinnia.tierlog.dissemination.fetch.Fetcher;
 import org.zinnia.tierlog.dissemination.relay.Gossip;
 import org.zinnia.tierlog.dissemination.relay.PeerRecords;
 import org.zinnia.tierlog.dissemination.relay.Relay;
+import org.zinnia.tierlog.dissemination.relay.UploadLimiter;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.log.VerifiedBundle;
 
@@ -44,6 +45,7 @@ public final class Dissemination {
     this.environment = environment;
     this.gossip = new Gossip(clock, outbox, environment.epoch());
     this.peers = new PeerRecords(clock, environment.epoch(), self, environment.isOverloaded());
+    UploadLimiter upload = new UploadLimiter(clock, environment.epoch().getTiming());
     this.runtimes =
         environment.lanes().stream()
             .map(
@@ -57,7 +59,8 @@ public final class Dissemination {
                         environment,
                         lane,
                         gossip,
-                        peers))
+                        peers,
+                        upload))
             .toList();
 
     // Lanes share only which peers are silent. With shared latencies, all would ask the same peer.

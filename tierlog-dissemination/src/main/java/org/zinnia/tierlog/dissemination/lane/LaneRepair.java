@@ -52,7 +52,7 @@ final class LaneRepair {
   /** Of the last header that the leader has sent this validator without its body. */
   private Rank announcedRank = new Rank(View.FIRST, 0);
 
- private int announcedBytes;
+  private int announcedBytes;
 
   // One such batch at a time measures by how much a push follows its header.
   private @Nullable ProposalRef timedBatch;
@@ -136,7 +136,7 @@ final class LaneRepair {
 
   void onLargeHeader(Proposal batch) {
     announcedRank = new Rank(batch.getView(), batch.getHeight());
- announcedBytes = batch.getBatch().byteCount();
+    announcedBytes = batch.getBatch().byteCount();
     if (timedBatch == null || chain.hasReached(timedBatch)) {
       timedBatch = batch.getRef();
       timedHeaderMs = clock.getNowMs();
@@ -248,15 +248,18 @@ final class LaneRepair {
       waitMs =
           parents.hasOffers()
               ? OFFERED_DELAY_FACTOR * getFetchDelayMs()
-              : getFetchDelayMs() + 2 * Math.max(bodyLagMs, ParentSelector.computeTransferMs(announcedBytes));
+              : getFetchDelayMs()
+                  + 2 * Math.max(bodyLagMs, ParentSelector.computeTransferMs(announcedBytes));
     }
     // Only a leader without a backlog can serve its committee in place of failed hubs.
- boolean isLeaderIdle = announcedBytes <= ParentSelector.MAX_NORMAL_BYTES;
- boolean isDue =
+    boolean isLeaderIdle = announcedBytes <= ParentSelector.MAX_NORMAL_BYTES;
+    boolean isDue =
         isCatchingUp
             ? isRelayBehind || clock.isDue(missingSinceMs + getFetchDelayMs())
             : hasPushPassed
-                || (isRelayBehind && !parents.hasOffers() && ((isForVote && isLeaderIdle) || parents.isPaused()))
+                || (isRelayBehind
+                    && !parents.hasOffers()
+                    && ((isForVote && isLeaderIdle) || parents.isPaused()))
                 || isFetchDue(waitMs);
     if (isDue
         && (isRelayBehind || hasPushPassed || clock.isDue(notBeforeMs))

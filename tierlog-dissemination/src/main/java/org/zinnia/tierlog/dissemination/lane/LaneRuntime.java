@@ -33,6 +33,7 @@ import org.zinnia.tierlog.dissemination.relay.PeerRecords;
 import org.zinnia.tierlog.dissemination.relay.ProposalSender;
 import org.zinnia.tierlog.dissemination.relay.Relay;
 import org.zinnia.tierlog.dissemination.relay.RelayPlan;
+import org.zinnia.tierlog.dissemination.relay.UploadLimiter;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.agreement.Certificate;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
@@ -87,7 +88,8 @@ final class LaneRuntime {
       LaneEnvironment environment,
       Lane lane,
       Gossip gossip,
-      PeerRecords peers) {
+      PeerRecords peers,
+      UploadLimiter upload) {
     Epoch epoch = environment.epoch();
     int self = outbox.getSelf();
     this.clock = clock;
@@ -100,7 +102,8 @@ final class LaneRuntime {
     this.peers = peers;
     RelayPlan plan = RelayPlan.createFirst(epoch, committee);
 
-    this.relay = new Relay(clock, outbox, epoch, committee, plan, () -> environment.isBusy(self));
+    this.relay =
+        new Relay(clock, outbox, epoch, committee, plan, () -> environment.isBusy(self), upload);
     this.parents =
         new ParentSelector(
             clock,

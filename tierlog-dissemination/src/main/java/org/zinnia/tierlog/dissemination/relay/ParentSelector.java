@@ -192,7 +192,9 @@ public final class ParentSelector {
     BatchOffer batch = push.createOffer();
     offersByPeer.values().removeIf(offers -> offers.newest().batch().batch().equals(batch.batch()));
     Long requestedMs = requestTimesMs.remove(sender);
-    if (requestedMs != null && clock.getNowMs() - requestedMs >= computeDistanceMs(sender)) { peers.recordService(sender, clock.getNowMs() - requestedMs - computeDistanceMs(sender)); }
+    if (requestedMs != null && clock.getNowMs() - requestedMs >= computeDistanceMs(sender)) {
+      peers.recordService(sender, clock.getNowMs() - requestedMs - computeDistanceMs(sender));
+    }
     // The leader's small batches overtake the large ones, which pass through a hub.
     boolean isShortcut =
         sender == leader && parent != leader && !RelayPlan.isLarge(committee, push.proposal());
@@ -212,13 +214,15 @@ public final class ParentSelector {
     if (isPlannedPush && isTryingPlannedParent) {
       isTryingPlannedParent = false;
       // The plan is balanced, which matters more in an overload than who is first.
- if (isNew || peers.isOverloaded()) { changeParent(plannedParent);
+      if (isNew || peers.isOverloaded()) {
+        changeParent(plannedParent);
       }
     } else if (isNew
         && parent != plannedParent
         && plannedParent != RelayPlan.NONE
         && clock.getNowMs() >= returnMs
-        && (offersByPeer.isEmpty() || peers.isOverloaded()) && !isPaused) {
+        && (offersByPeer.isEmpty() || peers.isOverloaded())
+        && !isPaused) {
       postponeReturn();
       isTryingPlannedParent = true;
       sendSubscription(plannedParent, getReceivedRank());
@@ -331,11 +335,14 @@ public final class ParentSelector {
   private long computeBaseDelayMs(int byteCount) {
     return Math.max(MIN_DELAY_MS, epoch.getTiming().laneIntervalMs() / DELAYS_PER_BATCH)
         + (long) clock.getPaceMs()
-        + computeTransferMs(byteCount); }
+        + computeTransferMs(byteCount);
+  }
 
- /** Returns how long one hop of a batch may take. */
- public static long computeTransferMs(int byteCount) {
- return byteCount / COPY_BYTES_PER_MS + Math.max(0, byteCount - MAX_NORMAL_BYTES) / BACKLOG_BYTES_PER_MS; }
+  /** Returns how long one hop of a batch may take. */
+  public static int computeTransferMs(int byteCount) {
+    return byteCount / COPY_BYTES_PER_MS
+        + Math.max(0, byteCount - MAX_NORMAL_BYTES) / BACKLOG_BYTES_PER_MS;
+  }
 
   /** Offers stay unverified until one would change the parent. */
   private boolean verifyOffer(Offer offer) {

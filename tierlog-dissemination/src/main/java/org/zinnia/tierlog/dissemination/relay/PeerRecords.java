@@ -35,18 +35,16 @@ public final class PeerRecords {
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** By peer, oldest first: the latest times from a subscription to its first push. */
- private final SequencedMap<Integer, Long> samplesMs = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Long> samplesMs = new LinkedHashMap<>();
 
- private long serviceMs;
- private long serviceExpiryMs;
+  private long serviceMs;
+  private long serviceExpiryMs;
 
   private long polledMs;
 
   private long resumedMs;
   private long backlogEndMs;
   private long backlogGapMs;
-
-  
 
   private static final class Peer {
     int subscriberCount;
@@ -122,7 +120,7 @@ public final class PeerRecords {
     return clock.getNowMs() < serviceExpiryMs ? serviceMs : 0;
   }
 
-/** Reports the time from a subscription to the first push of {@code peer}. */
+  /** Reports the time from a subscription to the first push of {@code peer}. */
   void recordService(int peer, long sampleMs) {
     if (clock.getNowMs() >= serviceExpiryMs) {
       samplesMs.clear();
@@ -135,7 +133,7 @@ public final class PeerRecords {
     serviceExpiryMs = clock.getNowMs() + getMemoryMs();
   }
 
-/** Reports that {@code peer} has offered a batch, and has not pushed it in time. */
+  /** Reports that {@code peer} has offered a batch, and has not pushed it in time. */
   void recordFailure(int peer) {
     Peer record = getPeer(peer);
     record.avoidedUntilMs =
@@ -143,10 +141,10 @@ public final class PeerRecords {
   }
 
   boolean isOverloaded() {
- return isOverloaded.getAsBoolean();
-}
+    return isOverloaded.getAsBoolean();
+  }
 
-boolean isAvoided(int peer) {
+  boolean isAvoided(int peer) {
     return clock.getNowMs() < getPeer(peer).avoidedUntilMs;
   }
 

@@ -35,6 +35,7 @@ public final class Relay {
   private final Epoch epoch;
   private final ValidatorSet committee;
   private final BooleanSupplier isBusy;
+  private final UploadLimiter upload;
   private final Set<Integer> plannedReceivers;
 
   /** For each subscriber, whether it has asked for small batches too. */
@@ -63,7 +64,9 @@ public final class Relay {
       Epoch epoch,
       ValidatorSet committee,
       RelayPlan plan,
-      BooleanSupplier isBusy) {
+      BooleanSupplier isBusy,
+      UploadLimiter upload) {
+    this.upload = upload;
     this.clock = clock;
     this.outbox = outbox;
     this.epoch = epoch;
@@ -92,7 +95,8 @@ public final class Relay {
   }
 
   public void addSubscriber(int member, RelaySubscription subscription) {
-    if (!isServed(member)) {
+    if (!isServed(member)
+        || (upload.isSaturated() && !isSubscribed(member) && !isFellowValidator(member))) {
       refuseSubscriber(member);
       return;
     }
@@ -135,6 +139,7 @@ public final class Relay {
     outbox.multicast(receivers, delivery);
 
     lastPushMs = clock.getNowMs();
+    upload.onPushed(this, delivery.body().getLength(), receivers.size());
     recentPushes.add(new Push(delivery, receivers, lastPushMs));
     recentBytes += delivery.body().getLength();
     while (recentPushes.size() > MAX_RECENT_COUNT || recentBytes > MAX_RECENT_BYTES) {
@@ -177,6 +182,14 @@ public final class Relay {
           subscribers.keySet().stream().filter(member -> !committee.contains(member)).toList(),
           commit);
     }
+  }
+
+  /** Refuses the latest subscriber that is outside this replica's committee, if there is one. */
+  void shedSubscriber() {
+    subscribers.keySet().stream()
+        .filter(member -> !isFellowValidator(member))
+        .reduce((_, later) -> later)
+        .ifPresent(this::refuseSubscriber);
   }
 
   private boolean isServed(int member) {

@@ -66,14 +66,23 @@ public final class RelayPlan {
     int meanCount =
         Math.ceilDiv(
             outsiders.size() + validators.size() - hubs.size(), Math.max(1, relays.size()));
+    List<Integer> allRelays = relays.isEmpty() ? validators : relays;
+    List<Integer> remote = new ArrayList<>();
     groupByRegion(epoch, outsiders)
         .forEach(
-            (region, members) ->
-                plan.assignOutsiders(
-                    members,
-                    relaysByRegion.getOrDefault(region, List.of()),
-                    relays.isEmpty() ? validators : relays,
-                    Math.min(meanCount + 2, MAX_RECEIVER_COUNT)));
+            (region, members) -> {
+              List<Integer> near = relaysByRegion.getOrDefault(region, List.of());
+              int nearCount =
+                  plan.assignUpTo(
+                      members, near, Math.min(meanCount + meanCount / 10, MAX_RECEIVER_COUNT));
+              if (meanCount <= MAX_RECEIVER_COUNT) {
+                remote.addAll(members.subList(nearCount, members.size()));
+              } else {
+                remote.addAll(members.subList(0, nearCount == 0 ? 1 : 0));
+                plan.assignSecondLevel(members, Math.max(1, nearCount));
+              }
+            });
+    var _ = plan.assignUpTo(remote, allRelays, Integer.MAX_VALUE);
     return plan;
   }
 
@@ -162,15 +171,24 @@ public final class RelayPlan {
     return outsiders;
   }
 
-  private void assignOutsiders(
-      List<Integer> members, List<Integer> nearRelays, List<Integer> allRelays, int maxCount) {
-    int secondLevelCount = 0;
+  /**
+   * Returns how many of {@code members} it has given to relays with fewer than {@code maxCount}
+   * receivers.
+   */
+  private int assignUpTo(List<Integer> members, List<Integer> relays, int maxCount) {
     for (int index = 0; index < members.size(); index++) {
-      int relay = findLeastLoaded(nearRelays.isEmpty() ? allRelays : nearRelays);
-      boolean hasRoom = !nearRelays.isEmpty() && receiverCounts.getOrDefault(relay, 0) < maxCount;
-      assignParent(
-          members.get(index),
-          index == 0 || hasRoom ? relay : members.get(secondLevelCount++ / OUTSIDE_RECEIVER_COUNT));
+      int relay = findLeastLoaded(relays);
+      if (relay == NONE || receiverCounts.getOrDefault(relay, 0) >= maxCount) {
+        return index;
+      }
+      assignParent(members.get(index), relay);
+    }
+    return members.size();
+  }
+
+  private void assignSecondLevel(List<Integer> members, int firstIndex) {
+    for (int index = firstIndex; index < members.size(); index++) {
+      assignParent(members.get(index), members.get((index - firstIndex) / OUTSIDE_RECEIVER_COUNT));
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchOffers;
 import org.zinnia.tierlog.core.message.DisseminationMessage.LaneCommit;
@@ -117,6 +119,23 @@ class SubscriptionTest {
 
     assertThat(relay.takeRecipients(LaneCommit.class))
         .containsExactlyInAnyOrderElementsOf(Gossip.listNeighbors(relay.epoch, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAReplicaThatIsShortOfCpuShedsSubscribersAndKeepsItsShare(boolean isShortOfCpu) {
+    relay.shell.clock.setQueueDelayUs(isShortOfCpu ? 20_000 : 500);
+    relay.neighbors.subList(0, 4).forEach(member -> subscribe(member, relay.engine));
+    Bytes body = Bytes.wrap(new byte[1_000_000]);
+    for (int count = 0; count < 30; count++) {
+      relay.takeSent(BatchDelivery.class);
+      relay.runFor(50);
+      Proposal batch = relay.createBatch(relay.lane.getChain().getNewest());
+      relay.deliverMessage(relay.plannedParent, relay.signBatch(batch, body));
+    }
+
+    assertThat(relay.takeSent(BatchDelivery.class)).hasSize(isShortOfCpu ? 1 : 4);
+    assertThat(relay.takeSent(RelayRefusal.class)).hasSize(isShortOfCpu ? 3 : 0);
   }
 
   private void subscribe(int member, EngineId lane) {

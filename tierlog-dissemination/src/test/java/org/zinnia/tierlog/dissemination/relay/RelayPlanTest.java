@@ -28,8 +28,9 @@ class RelayPlanTest {
     assertThat(plan.listReceivers(EPOCH.getValidators().getLeader(View.FIRST))).isEmpty();
     assertThat(EPOCH.getValidators().getMembers())
         .filteredOn(member -> member != leader && plan.getRelayParent(member) != leader)
-        .allMatch(member -> getRegion(member).equals(getRegion(plan.getRelayParent(member))));
-    checkShape(EPOCH, 4, 17);
+        .filteredOn(member -> !getRegion(member).equals(getRegion(plan.getRelayParent(member))))
+        .hasSizeLessThanOrEqualTo(5);
+    checkShape(EPOCH, 3, 14);
   }
 
   @Test
