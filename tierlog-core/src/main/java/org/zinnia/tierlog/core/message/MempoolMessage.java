@@ -11,13 +11,13 @@ public sealed interface MempoolMessage extends PeerMessage.Scoped {
    * Measures a round trip between two protocol threads. The receiver returns it as an answer.
    *
    * @param sentMs the time on the clock of the replica that measures
-   * @param queueDelayUs how long events wait for the sender's protocol thread
+   * @param delayMs the pace that the sender's own round trips and queue ask for
    */
-  record Probe(EngineId engine, long sentMs, int queueDelayUs, boolean isAnswer)
+  record Probe(EngineId engine, long sentMs, int delayMs, boolean isAnswer)
       implements MempoolMessage {
     public Probe {
       Checks.checkRange("sentMs", sentMs, 0, Limits.MAX_COUNTER);
-      Checks.checkRange("queueDelayUs", queueDelayUs, 0, Integer.MAX_VALUE);
+      Checks.checkRange("delayMs", delayMs, 0, Integer.MAX_VALUE);
     }
   }
 

@@ -37,7 +37,7 @@ final class MempoolMessageCodec {
           out.writeByte(PROBE)
               .write(m.engine())
               .writeLong(m.sentMs())
-              .writeInt(m.queueDelayUs())
+              .writeInt(m.delayMs())
               .writeBoolean(m.isAnswer());
     }
   }

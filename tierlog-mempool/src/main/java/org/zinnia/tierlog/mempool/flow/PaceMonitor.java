@@ -3,6 +3,7 @@ package org.zinnia.tierlog.mempool.flow;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -12,9 +13,9 @@ import org.zinnia.tierlog.protocol.cluster.Epoch;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
- * Sets {@link StepClock#getPaceMs} to the median growth of the round trips to a few validators. A
- * probe passes both protocol threads and both links, so it shows a shortage of CPU, a queue and a
- * longer path alike. No leader takes part, and liars must be the majority of a private sample.
+ * Sets {@link StepClock#getPaceMs} to the median delay that a few validators report. A replica's
+ * delay comes from its round trips and its queue, so it shows a longer path and a shortage of CPU
+ * alike. No leader takes part, and liars must be the majority of a private sample.
  */
 public final class PaceMonitor {
   private static final int SAMPLE_SIZE = 9;
@@ -41,6 +42,7 @@ public final class PaceMonitor {
   private final List<Peer> peers = new ArrayList<>();
   private List<Integer> validators = List.of();
   private int nextPeerIndex;
+ private int ownDelayMs;
 
   /** A peer whose last answer is older is silent. */
   private long minAnsweredMs;
@@ -49,8 +51,8 @@ public final class PaceMonitor {
     final int member;
     long minRoundTripMs;
     long growthMs;
-    int queueDelayUs;
-    long answeredMs = Long.MIN_VALUE;
+    int reportedDelayMs;
+ long answeredMs = Long.MIN_VALUE;
 
     /** When its last silence ended. Earlier probes have waited for the outage to end. */
     long resumedMs;
@@ -60,11 +62,7 @@ public final class PaceMonitor {
       this.minRoundTripMs = maxRoundTripMs;
     }
 
-    long computePaceMs(Timing timing) {
-      return Math.max(
-          growthMs - timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR,
-          convertQueueDelay(queueDelayUs));
-    }
+    
   }
 
   public PaceMonitor(StepClock clock, Outbox outbox, RandomGenerator random) {
@@ -84,24 +82,17 @@ public final class PaceMonitor {
     if (!validators.equals(epoch.getValidators().getMembers())) {
       drawPeers(epoch);
     }
-    // Silence is no delay, or an outage would slow down its own recovery. After a cold start no
-    // peer has answered yet, so this replica's queue stands in for a silent one's.
     minAnsweredMs = clock.getNowMs() - 2L * SAMPLE_SIZE * intervalMs;
-    long[] pacesMs =
-        peers.stream()
-            .mapToLong(
-                peer ->
-                    peer.answeredMs < minAnsweredMs
-                        ? convertQueueDelay(clock.getQueueDelayUs())
-                        : peer.computePaceMs(timing))
-            .sorted()
-            .toArray();
-    // A leader is busier than its peers, and each further round would take its CPU from batches.
-    long ownMs =
-        Math.min(
-            convertQueueDelay(clock.getQueueDelayUs()),
-            timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR);
-    long targetMs = Math.max(ownMs, pacesMs[(pacesMs.length - 1) / 2]);
+    int allowedMs = timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR;
+    long queueingMs = (long) QUEUE_DELAY_FACTOR * (clock.getQueueDelayUs() - StepClock.BUSY_QUEUE_DELAY_US) / 1000;
+    // Silence is no delay, or an outage would slow down its own recovery.
+    long growthMs = computeMedian(peer -> peer.growthMs, 0) - allowedMs;
+    ownDelayMs = Math.clamp(Math.max(growthMs, queueingMs), 0, Integer.MAX_VALUE);
+
+    // After a cold start no peer has answered yet, so this replica's queue stands in for theirs.
+    long reportedMs = computeMedian(peer -> peer.reportedDelayMs, queueingMs);
+    // A leader that is busier than its peers saves rounds, as far as their limits allow.
+    long targetMs = Math.max(reportedMs, Math.min(queueingMs, allowedMs));
     clock.setPaceMs(
         Math.clamp(
             Math.max(targetMs, (long) (DECAY_PER_PROBE * clock.getPaceMs())),
@@ -112,12 +103,12 @@ public final class PaceMonitor {
     outbox.send(
         peers.get(nextPeerIndex).member,
         new Probe(
-            epoch.getValidators().getEngine(), clock.getNowMs(), clock.getQueueDelayUs(), false));
+            epoch.getValidators().getEngine(), clock.getNowMs(), ownDelayMs, false));
   }
 
   public void onProbe(int sender, Probe probe) {
     if (!probe.isAnswer()) {
-      outbox.send(sender, new Probe(probe.engine(), probe.sentMs(), clock.getQueueDelayUs(), true));
+      outbox.send(sender, new Probe(probe.engine(), probe.sentMs(), ownDelayMs, true));
       return;
     }
     for (Peer peer : peers) {
@@ -126,14 +117,15 @@ public final class PaceMonitor {
         peer.resumedMs = peer.answeredMs < minAnsweredMs ? clock.getNowMs() : peer.resumedMs;
         peer.minRoundTripMs = Math.min(peer.minRoundTripMs, roundTripMs);
         peer.growthMs = probe.sentMs() < peer.resumedMs ? 0 : roundTripMs - peer.minRoundTripMs;
-        peer.queueDelayUs = probe.queueDelayUs();
+        peer.reportedDelayMs = probe.delayMs();
         peer.answeredMs = clock.getNowMs();
       }
     }
   }
 
-  private static long convertQueueDelay(int delayUs) {
-    return (long) QUEUE_DELAY_FACTOR * (delayUs - StepClock.BUSY_QUEUE_DELAY_US) / 1000;
+  private long computeMedian(ToLongFunction<Peer> figure, long silentValue) {
+    long[] values = peers.stream().mapToLong(peer -> peer.answeredMs < minAnsweredMs ? silentValue : figure.applyAsLong(peer)).sorted().toArray();
+    return values[(values.length - 1) / 2];
   }
 
   private void drawPeers(Epoch epoch) {

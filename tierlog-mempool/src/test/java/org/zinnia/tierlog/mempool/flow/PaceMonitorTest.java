@@ -28,9 +28,11 @@ class PaceMonitorTest {
   private final PaceMonitor monitor =
       new PaceMonitor(clock, new Outbox(0, this::answerProbe, clock), new SplittableRandom(1));
   private IntUnaryOperator roundTripsMs = _ -> USUAL_ROUND_TRIP_MS;
-  private IntUnaryOperator queueDelaysUs = _ -> 0;
+  private IntUnaryOperator reportedDelaysMs = _ -> 0;
 
-  private record Answer(int member, Probe probe, long dueMs) {}
+  private int ownDelayMs;
+
+ private record Answer(int member, Probe probe, long dueMs) {}
 
   @BeforeEach
   void measureUsualRoundTrips() {
@@ -41,8 +43,9 @@ class PaceMonitorTest {
 
   @Test
   void thePaceFollowsLongerRoundTripsAndReturnsToZero() {
-    roundTripsMs = _ -> 400;
-    runFor(1200);
+ reportedDelaysMs = _ -> ownDelayMs;
+ roundTripsMs = _ -> 400;
+ runFor(2400);
     assertThat(clock.getPaceMs()).isEqualTo(400 - USUAL_ROUND_TRIP_MS - maxRoundTripMs / 4);
 
     roundTripsMs = _ -> USUAL_ROUND_TRIP_MS;
@@ -52,19 +55,30 @@ class PaceMonitorTest {
 
   @Test
   void thePaceFollowsAShortageOfCpuUpToItsLimit() {
-    queueDelaysUs = _ -> 14_000;
+    reportedDelaysMs = _ -> 120;
     runFor(1000);
     assertThat(clock.getPaceMs()).isEqualTo(120);
 
-    queueDelaysUs = _ -> Integer.MAX_VALUE;
+    reportedDelaysMs = _ -> Integer.MAX_VALUE;
     runFor(1000);
     assertThat(clock.getPaceMs()).isEqualTo(4 * maxRoundTripMs);
+  }
+
+  /** Its validators' limits would not cover the longer intervals of such a leader. */
+  @Test
+  void aReplicaThatAloneIsSlowHardlyRaisesItsPace() {
+    roundTripsMs = _ -> 600;
+    clock.setQueueDelayUs(100_000);
+    runFor(5000);
+
+    assertThat(ownDelayMs).isGreaterThan(1000);
+    assertThat(clock.getPaceMs()).isEqualTo(maxRoundTripMs / 4);
   }
 
   @Test
   void aLyingThirdCannotRaiseThePace() {
     roundTripsMs = member -> member <= 3 ? 900 : USUAL_ROUND_TRIP_MS;
-    queueDelaysUs = member -> member <= 3 ? Integer.MAX_VALUE : 0;
+    reportedDelaysMs = member -> member <= 3 ? Integer.MAX_VALUE : 0;
     runFor(5000);
 
     assertThat(clock.getPaceMs()).isZero();
@@ -72,8 +86,8 @@ class PaceMonitorTest {
 
   @Test
   void aLyingThirdCannotHideAShortageOfCpu() {
-    queueDelaysUs = member -> member <= 3 ? 0 : 14_000;
-    runFor(2000);
+    reportedDelaysMs = member -> member <= 3 ? 0 : 120;
+ runFor(2000);
 
     assertThat(clock.getPaceMs()).isEqualTo(120);
   }
@@ -91,22 +105,25 @@ class PaceMonitorTest {
 
   @Test
   void probesThatAnOutageHasHeldDoNotRaiseThePace() {
+ reportedDelaysMs = _ -> ownDelayMs;
     long endMs = clock.getNowMs() + 10_000;
     roundTripsMs = _ -> USUAL_ROUND_TRIP_MS + (int) Math.max(0, endMs - clock.getNowMs());
 
     for (int step = 0; step < 120; step++) {
       runFor(100);
-      assertThat(clock.getPaceMs()).isZero();
+ assertThat(ownDelayMs).isZero();
+ assertThat(clock.getPaceMs()).isZero();
     }
   }
 
   private void answerProbe(Collection<Integer> members, PeerMessage message) {
     Probe probe = (Probe) message;
+ ownDelayMs = probe.delayMs();
     for (int member : members) {
       answers.add(
           new Answer(
               member,
-              new Probe(probe.engine(), probe.sentMs(), queueDelaysUs.applyAsInt(member), true),
+              new Probe(probe.engine(), probe.sentMs(), reportedDelaysMs.applyAsInt(member), true),
               clock.getNowMs() + roundTripsMs.applyAsInt(member)));
     }
   }
