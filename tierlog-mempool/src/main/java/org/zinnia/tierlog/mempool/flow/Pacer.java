@@ -151,19 +151,20 @@ public final class Pacer {
 
   /** Returns the cost at which the next batch is full, or at most 0 if none may be proposed. */
   public long getBatchLimit(long unorderedCost, long nowMs) {
-    return computeBatchLimit(unorderedCost, 1, nowMs);
+    return computeBatchLimit(unorderedCost, false, nowMs);
   }
 
   /**
    * Like {@link #getBatchLimit}, while a validator's demand waits. A leader that lags behind tier 2
    * counts batches as unordered that its validators know to be ordered, so they do not excuse it.
-   */
+ * Nor do late votes, so the least batch may exceed the vote window.
+ */
   public long getDemandBatchLimit(long unorderedCost, long nowMs) {
     return computeBatchLimit(
-        unorderedCost, nowMs >= nextDemandBatchMs ? MAX_DEMAND_ORDER_WINDOWS : 1, nowMs);
+        unorderedCost, nowMs >= nextDemandBatchMs, nowMs);
   }
 
-  private long computeBatchLimit(long unorderedCost, int orderWindowFactor, long nowMs) {
+  private long computeBatchLimit(long unorderedCost, boolean isDemanded, long nowMs) {
     double reserveRate = reserveShare * loadBeforeBacklog;
     int intervalMs = load.getTiming().laneIntervalMs();
 
@@ -176,9 +177,11 @@ public final class Pacer {
     long orderWindow =
         Math.min(
             maxOrderWindow,
-            orderWindowFactor
-                * Math.max(MIN_ORDER_VOTE_WINDOWS * roundCost, order.getWindow(minOrderRate)));
+            (isDemanded ? MAX_DEMAND_ORDER_WINDOWS : 1) * Math.max(MIN_ORDER_VOTE_WINDOWS * roundCost, order.getWindow(minOrderRate)));
     long voteRoom = voteWindow - votes.getInFlightCost();
+ if (isDemanded && voteRoom > -voteWindow / MIN_ROOM_DIVISOR) {
+ voteRoom = Math.max(voteRoom, voteWindow / MIN_ROOM_DIVISOR);
+}
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
         || (!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
@@ -188,7 +191,7 @@ public final class Pacer {
     }
     if (usesLargeBatches()) {
       long minRoom = Math.min(voteWindow * 2 / 5, orderWindow / MIN_ORDER_WINDOW_BATCHES);
-      return room < minRoom ? 0 : Math.min(room, Math.max(roundCost, voteWindow / 2));
+      return room < minRoom && !isDemanded ? 0 : Math.min(room, Math.max(roundCost, voteWindow / 2));
     }
     // A leader that is short of CPU asks less often than once in an interval.
     double pacedMs =
