@@ -42,7 +42,7 @@ public final class PaceMonitor {
   private final List<Peer> peers = new ArrayList<>();
   private List<Integer> validators = List.of();
   private int nextPeerIndex;
- private int ownDelayMs;
+  private int ownDelayMs;
 
   /** A peer whose last answer is older is silent. */
   private long minAnsweredMs;
@@ -52,7 +52,7 @@ public final class PaceMonitor {
     long minRoundTripMs;
     long growthMs;
     int reportedDelayMs;
- long answeredMs = Long.MIN_VALUE;
+    long answeredMs = Long.MIN_VALUE;
 
     /** When its last silence ended. Earlier probes have waited for the outage to end. */
     long resumedMs;
@@ -61,8 +61,6 @@ public final class PaceMonitor {
       this.member = member;
       this.minRoundTripMs = maxRoundTripMs;
     }
-
-    
   }
 
   public PaceMonitor(StepClock clock, Outbox outbox, RandomGenerator random) {
@@ -84,7 +82,10 @@ public final class PaceMonitor {
     }
     minAnsweredMs = clock.getNowMs() - 2L * SAMPLE_SIZE * intervalMs;
     int allowedMs = timing.roundTripMs() / ALLOWED_GROWTH_DIVISOR;
-    long queueingMs = (long) QUEUE_DELAY_FACTOR * (clock.getQueueDelayUs() - StepClock.BUSY_QUEUE_DELAY_US) / 1000;
+    long queueingMs =
+        (long) QUEUE_DELAY_FACTOR
+            * (clock.getQueueDelayUs() - StepClock.BUSY_QUEUE_DELAY_US)
+            / 1000;
     // Silence is no delay, or an outage would slow down its own recovery.
     long growthMs = computeMedian(peer -> peer.growthMs, 0) - allowedMs;
     ownDelayMs = Math.clamp(Math.max(growthMs, queueingMs), 0, Integer.MAX_VALUE);
@@ -102,8 +103,7 @@ public final class PaceMonitor {
     nextPeerIndex = (nextPeerIndex + 1) % peers.size();
     outbox.send(
         peers.get(nextPeerIndex).member,
-        new Probe(
-            epoch.getValidators().getEngine(), clock.getNowMs(), ownDelayMs, false));
+        new Probe(epoch.getValidators().getEngine(), clock.getNowMs(), ownDelayMs, false));
   }
 
   public void onProbe(int sender, Probe probe) {
@@ -124,7 +124,12 @@ public final class PaceMonitor {
   }
 
   private long computeMedian(ToLongFunction<Peer> figure, long silentValue) {
-    long[] values = peers.stream().mapToLong(peer -> peer.answeredMs < minAnsweredMs ? silentValue : figure.applyAsLong(peer)).sorted().toArray();
+    long[] values =
+        peers.stream()
+            .mapToLong(
+                peer -> peer.answeredMs < minAnsweredMs ? silentValue : figure.applyAsLong(peer))
+            .sorted()
+            .toArray();
     return values[(values.length - 1) / 2];
   }
 

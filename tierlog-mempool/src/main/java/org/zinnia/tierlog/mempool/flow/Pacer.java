@@ -157,11 +157,10 @@ public final class Pacer {
   /**
    * Like {@link #getBatchLimit}, while a validator's demand waits. A leader that lags behind tier 2
    * counts batches as unordered that its validators know to be ordered, so they do not excuse it.
- * Nor do late votes, so the least batch may exceed the vote window.
- */
+   * Nor do late votes, so the least batch may exceed the vote window.
+   */
   public long getDemandBatchLimit(long unorderedCost, long nowMs) {
-    return computeBatchLimit(
-        unorderedCost, nowMs >= nextDemandBatchMs, nowMs);
+    return computeBatchLimit(unorderedCost, nowMs >= nextDemandBatchMs, nowMs);
   }
 
   private long computeBatchLimit(long unorderedCost, boolean isDemanded, long nowMs) {
@@ -177,11 +176,12 @@ public final class Pacer {
     long orderWindow =
         Math.min(
             maxOrderWindow,
-            (isDemanded ? MAX_DEMAND_ORDER_WINDOWS : 1) * Math.max(MIN_ORDER_VOTE_WINDOWS * roundCost, order.getWindow(minOrderRate)));
+            (isDemanded ? MAX_DEMAND_ORDER_WINDOWS : 1)
+                * Math.max(MIN_ORDER_VOTE_WINDOWS * roundCost, order.getWindow(minOrderRate)));
     long voteRoom = voteWindow - votes.getInFlightCost();
- if (isDemanded && voteRoom > -voteWindow / MIN_ROOM_DIVISOR) {
- voteRoom = Math.max(voteRoom, voteWindow / MIN_ROOM_DIVISOR);
-}
+    if (isDemanded && voteRoom > -voteWindow / MIN_ROOM_DIVISOR) {
+      voteRoom = Math.max(voteRoom, voteWindow / MIN_ROOM_DIVISOR);
+    }
     long room = Math.min(voteRoom, orderWindow - unorderedCost);
     if (orderWindow - unorderedCost < Math.min(roundCost, orderWindow / MIN_ROOM_DIVISOR)
         || (!votes.isDelayBound() && voteRoom < voteWindow / MIN_ROOM_DIVISOR)
@@ -191,7 +191,9 @@ public final class Pacer {
     }
     if (usesLargeBatches()) {
       long minRoom = Math.min(voteWindow * 2 / 5, orderWindow / MIN_ORDER_WINDOW_BATCHES);
-      return room < minRoom && !isDemanded ? 0 : Math.min(room, Math.max(roundCost, voteWindow / 2));
+      return room < minRoom && !isDemanded
+          ? 0
+          : Math.min(room, Math.max(roundCost, voteWindow / 2));
     }
     // A leader that is short of CPU asks less often than once in an interval.
     double pacedMs =

@@ -32,7 +32,7 @@ class PaceMonitorTest {
 
   private int ownDelayMs;
 
- private record Answer(int member, Probe probe, long dueMs) {}
+  private record Answer(int member, Probe probe, long dueMs) {}
 
   @BeforeEach
   void measureUsualRoundTrips() {
@@ -43,9 +43,9 @@ class PaceMonitorTest {
 
   @Test
   void thePaceFollowsLongerRoundTripsAndReturnsToZero() {
- reportedDelaysMs = _ -> ownDelayMs;
- roundTripsMs = _ -> 400;
- runFor(2400);
+    reportedDelaysMs = _ -> ownDelayMs;
+    roundTripsMs = _ -> 400;
+    runFor(2400);
     assertThat(clock.getPaceMs()).isEqualTo(400 - USUAL_ROUND_TRIP_MS - maxRoundTripMs / 4);
 
     roundTripsMs = _ -> USUAL_ROUND_TRIP_MS;
@@ -87,7 +87,7 @@ class PaceMonitorTest {
   @Test
   void aLyingThirdCannotHideAShortageOfCpu() {
     reportedDelaysMs = member -> member <= 3 ? 0 : 120;
- runFor(2000);
+    runFor(2000);
 
     assertThat(clock.getPaceMs()).isEqualTo(120);
   }
@@ -105,20 +105,20 @@ class PaceMonitorTest {
 
   @Test
   void probesThatAnOutageHasHeldDoNotRaiseThePace() {
- reportedDelaysMs = _ -> ownDelayMs;
+    reportedDelaysMs = _ -> ownDelayMs;
     long endMs = clock.getNowMs() + 10_000;
     roundTripsMs = _ -> USUAL_ROUND_TRIP_MS + (int) Math.max(0, endMs - clock.getNowMs());
 
     for (int step = 0; step < 120; step++) {
       runFor(100);
- assertThat(ownDelayMs).isZero();
- assertThat(clock.getPaceMs()).isZero();
+      assertThat(ownDelayMs).isZero();
+      assertThat(clock.getPaceMs()).isZero();
     }
   }
 
   private void answerProbe(Collection<Integer> members, PeerMessage message) {
     Probe probe = (Probe) message;
- ownDelayMs = probe.delayMs();
+    ownDelayMs = probe.delayMs();
     for (int member : members) {
       answers.add(
           new Answer(
