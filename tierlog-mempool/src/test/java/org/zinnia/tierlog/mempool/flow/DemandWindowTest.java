@@ -34,6 +34,24 @@ class DemandWindowTest {
     assertThat(pacer.getDemandBatchLimit(4 * fullCost, 0)).isNotPositive();
   }
 
+  @Test
+  void demandsExceedAFullVoteWindowByHalfAtMost() {
+    long voteWindow = 0;
+    long height = 0;
+    for (long limit; (limit = pacer.getBatchLimit(0, 0)) > 0; voteWindow += limit) {
+      pacer.onProposed(++height, limit, 0, 0);
+    }
+
+    long excessCost = 0;
+    long nowMs = timing.laneTimeoutMs();
+    for (long limit; (limit = pacer.getDemandBatchLimit(0, nowMs)) > 0; excessCost += limit) {
+      pacer.onProposed(++height, limit, 0, nowMs);
+      nowMs += timing.laneTimeoutMs();
+    }
+
+    assertThat(excessCost).isBetween(1L, voteWindow * 2 / 3);
+  }
+
   private long findFullCost(long nowMs) {
     long cost = 0;
     while (pacer.getBatchLimit(cost, nowMs) > 0) {
