@@ -84,6 +84,31 @@ public final class RowLeaf {
     return buffer.array();
   }
 
+  /**
+   * Encodes rows without an owner whose keys follow {@code firstKey} in their last byte. Their
+   * values of {@code width} bytes each are in {@code values}, from {@code offset} on.
+   */
+  public static byte[] encodeRun(
+      byte[] firstKey, int rowCount, byte[] values, int offset, int width) {
+    int suffixLength = rowCount == 1 ? 0 : 1;
+    int prefixLength = firstKey.length - suffixLength;
+    int position = PREFIX_OFFSET + prefixLength;
+    byte[] encoding = new byte[position + rowCount * (suffixLength + width)];
+    ByteBuffer.wrap(encoding)
+        .putShort((short) rowCount)
+        .putShort((short) width)
+        .put((byte) prefixLength)
+        .put(firstKey, 0, prefixLength);
+    for (int row = 0; row < rowCount; row++) {
+      if (suffixLength > 0) {
+        encoding[position++] = (byte) (firstKey[prefixLength] + row);
+      }
+      System.arraycopy(values, offset + row * width, encoding, position, width);
+      position += width;
+    }
+    return encoding;
+  }
+
   /** Throws {@link IllegalArgumentException} if {@code encoding} is malformed. */
   public static List<Entry> decodeEntries(Bytes encoding, int keyBytes) {
     ByteBuffer buffer = ByteBuffer.wrap(encoding.toArray());

@@ -251,6 +251,13 @@ public final class RowPage {
     return Byte.toUnsignedInt(data[STEM_OFFSET]);
   }
 
+  /** Returns the concatenated values if every slot has one of the same length, or else null. */
+  public byte @Nullable [] copyDenseValues() {
+    return rowCount == SLOT_COUNT && width != VARIABLE_WIDTH
+        ? Arrays.copyOfRange(data, valuesOffset, byteCount)
+        : null;
+  }
+
   /** Returns all rows, in key order. */
   public List<RowLeaf.Entry> listEntries() {
     List<RowLeaf.Entry> entries = new ArrayList<>(rowCount);
@@ -263,7 +270,7 @@ public final class RowPage {
     return entries;
   }
 
-  byte[] createKey(int slot) {
+  public byte[] createKey(int slot) {
     byte[] key = Arrays.copyOfRange(data, KEY_OFFSET, valuesOffset + 1);
     key[key.length - 1] = (byte) slot;
     return key;

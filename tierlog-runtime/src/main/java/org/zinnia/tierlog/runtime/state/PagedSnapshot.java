@@ -43,7 +43,10 @@ final class PagedSnapshot implements StateSnapshot {
         root,
         PageTrie.createMinStem(),
         page -> {
-          state.insertEntries(page.getTableId(), page.listEntries());
+          byte[] values = page.copyDenseValues();
+          if (values == null || !state.tryInsertRun(page.getTableId(), page.createKey(0), values)) {
+            state.insertEntries(page.getTableId(), page.listEntries());
+          }
           return true;
         });
     return state;

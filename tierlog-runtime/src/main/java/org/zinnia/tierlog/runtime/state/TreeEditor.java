@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.zinnia.tierlog.protocol.state.KeyDigits;
 import org.zinnia.tierlog.protocol.state.RowLeaf;
 import org.zinnia.tierlog.protocol.state.RowLeaf.Entry;
+import org.zinnia.tierlog.protocol.state.RowPage;
 import org.zinnia.tierlog.protocol.state.TreeProof;
 
 /**
@@ -96,26 +98,60 @@ final class TreeEditor {
    * may start with all the digits that they share.
    */
   void insertEntries(TreeCursor cursor, List<Entry> entries) {
-    for (int level = 0; level < cursor.pathLength; level++) {
-      int sibling = cursor.path[level];
-      byte[] prefix = nodes.readPrefix(sibling);
-      int depth =
-          KeyDigits.countCommonDigits(prefix, entries.getFirst().key(), nodes.getDepth(sibling));
-      if (depth < nodes.getDepth(sibling)) {
-        int branch = nodes.createBranch(depth, prefix);
-        nodes.setChild(branch, KeyDigits.getDigit(prefix, depth), sibling);
-        nodes.setChild(branch, cursor.getDigit(depth), buildSubtree(entries));
-        linkNode(cursor, level, branch);
-        return;
-      }
-    }
-    if (cursor.leaf == NONE) {
-      linkNode(cursor, cursor.pathLength, buildSubtree(entries));
-    } else {
+    if (!tryAttachSubtree(cursor, entries.getFirst().key(), () -> buildSubtree(entries))) {
       List<Entry> merged = listEntries(cursor.leaf);
       merged.addAll(entries);
       rebuildLeaf(cursor, merged);
     }
+  }
+
+  /**
+   * Like {@link #insertEntries}, several times faster, for all 256 keys that differ from {@code
+   * key} only in the last byte. It returns false if they would share a leaf with others.
+   *
+   * @param values the concatenated values, which have one length
+   */
+  boolean tryInsertRun(TreeCursor cursor, byte[] key, byte[] values) {
+    return RowPage.SLOT_COUNT * keyBytes + values.length > RowLeaf.MAX_ROW_BYTES
+        && tryAttachSubtree(
+            cursor, key, () -> buildRun(key.clone(), 0, RowPage.SLOT_COUNT, values));
+  }
+
+  private int buildRun(byte[] key, int firstSlot, int rowCount, byte[] values) {
+    int width = values.length / RowPage.SLOT_COUNT;
+    key[keyBytes - 1] = (byte) firstSlot;
+    if (rowCount == 1 || rowCount * (keyBytes + width) <= RowLeaf.MAX_ROW_BYTES) {
+      return nodes.createLeaf(RowLeaf.encodeRun(key, rowCount, values, firstSlot * width, width));
+    }
+    int branch =
+        nodes.createBranch(
+            keyBytes * KeyDigits.PER_BYTE - Integer.numberOfTrailingZeros(rowCount) / 2, key);
+    int childRowCount = rowCount / KeyDigits.RADIX;
+    for (int digit = 0; digit < KeyDigits.RADIX; digit++) {
+      nodes.setChild(
+          branch, digit, buildRun(key, firstSlot + digit * childRowCount, childRowCount, values));
+    }
+    return branch;
+  }
+
+  /** Returns false if the cursor's {@code key} belongs to its leaf, and not beside it. */
+  private boolean tryAttachSubtree(TreeCursor cursor, byte[] key, IntSupplier builder) {
+    for (int level = 0; level < cursor.pathLength; level++) {
+      int sibling = cursor.path[level];
+      byte[] prefix = nodes.readPrefix(sibling);
+      int depth = KeyDigits.countCommonDigits(prefix, key, nodes.getDepth(sibling));
+      if (depth < nodes.getDepth(sibling)) {
+        int branch = nodes.createBranch(depth, prefix);
+        nodes.setChild(branch, KeyDigits.getDigit(prefix, depth), sibling);
+        nodes.setChild(branch, cursor.getDigit(depth), builder.getAsInt());
+        linkNode(cursor, level, branch);
+        return true;
+      }
+    }
+    if (cursor.leaf == NONE) {
+      linkNode(cursor, cursor.pathLength, builder.getAsInt());
+    }
+    return cursor.leaf == NONE;
   }
 
   void removeRow(TreeCursor cursor) {

@@ -17,6 +17,7 @@ import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.state.KeyDigits;
 import org.zinnia.tierlog.protocol.state.RowLeaf;
+import org.zinnia.tierlog.protocol.state.RowPage;
 
 /**
  * The state from {@link ProtocolVersion#ROW_TREES}: a tree for each table, outside the heap. See
@@ -144,24 +145,31 @@ final class TreeState implements MerkleState {
   @Override
   public void fillLongs(Table table, long firstKey, int count, long value) {
     byte[] encoded = LongCodec.encodeValue(value);
+    ByteBuffer values = ByteBuffer.allocate(RowPage.SLOT_COUNT * encoded.length);
+    while (values.hasRemaining()) {
+      values.put(encoded);
+    }
     for (int done = 0; done < count; ) {
       long key = firstKey + done;
-      int runLength = Math.min(count - done, 256 - ((int) key & 0xFF));
+      int runLength = Math.min(count - done, RowPage.SLOT_COUNT - RowPage.getSlot(key));
       done += runLength;
-      byte[] prefix = Arrays.copyOf(LongCodec.encodeKey(key), Long.BYTES - 1);
-      if (!listRows(Query.selectPrefix(table, prefix), 1).isEmpty()
-          || table.keyBytes() != Long.BYTES) {
+      byte[] runKey = LongCodec.encodeKey(key);
+      if (runLength < RowPage.SLOT_COUNT
+          || !listRows(
+                  Query.selectRange(table, runKey, LongCodec.encodeKey(key + runLength - 1)), 1)
+              .isEmpty()
+          || !tryInsertRun(table.id(), runKey, values.array())) {
         MerkleState.super.fillLongs(table, key, runLength, value);
-        continue;
       }
-      List<RowLeaf.Entry> entries = new ArrayList<>(runLength);
-      for (int index = 0; index < runLength; index++) {
-        byte[] rowKey = Arrays.copyOf(prefix, Long.BYTES);
-        rowKey[Long.BYTES - 1] = (byte) (key + index);
-        entries.add(new RowLeaf.Entry(rowKey, encoded, RowLeaf.NO_OWNER));
-      }
-      insertEntries(table.id(), entries);
     }
+  }
+
+  /** See {@link TreeEditor#tryInsertRun}. */
+  boolean tryInsertRun(int tableId, byte[] key, byte[] values) {
+    TreeEditor tree = getTree(tableId, key.length);
+    cursor.setKey(key);
+    var _ = cursor.seekRow(tree.root);
+    return tree.tryInsertRun(cursor, key, values);
   }
 
   /** See {@link TreeEditor#insertEntries}. */

@@ -404,6 +404,29 @@ class TreeStateTest {
         .isEqualTo(computeDigest(table, model, _ -> RowLeaf.NO_OWNER));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2,0", "2,2", "2,3", "8,6", "8,60", "9,300", "64,0"})
+  void fullPagesMigrateBesideOthers(int keyBytes, int valueBytes) {
+    Random random = new Random(valueBytes);
+    Table table = new Table(7, "rows", keyBytes);
+    MerkleState paged = StateSnapshot.EMPTY.openState(ProtocolVersion.ROW_TREES - 1);
+    NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+    for (int page = 0; page < 256; page += random.nextInt(1, 9)) {
+      for (int slot = random.nextInt(3) == 0 ? random.nextInt(256) : 0; slot < 256; slot++) {
+        byte[] key = new byte[keyBytes];
+        key[keyBytes - 2] = (byte) page;
+        key[keyBytes - 1] = (byte) slot;
+        model.put(key, drawValue(random, valueBytes, valueBytes));
+        paged.replaceValue(table, key, model.get(key));
+      }
+    }
+
+    MerkleState migrated = paged.createSnapshot().openState(ProtocolVersion.ROW_TREES);
+
+    assertThat(migrated.createSnapshot().getDigest())
+        .isEqualTo(computeDigest(table, model, _ -> RowLeaf.NO_OWNER));
+  }
+
   @Test
   void rejectsAChunkThatOmitsALeafOrHasABranchWithoutOne() {
     StateSnapshot snapshot = createNumbers(1024, 5).createSnapshot();
