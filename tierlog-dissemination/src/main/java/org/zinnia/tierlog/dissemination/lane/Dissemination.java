@@ -112,7 +112,8 @@ public final class Dissemination {
     runtimes.forEach(LaneRuntime::poll);
     gossip.poll(
         () ->
-            runtimes.stream().mapToInt(runtime -> runtime.getRelay().countBusySubscribers()).sum());
+            runtimes.stream().mapToInt(runtime -> runtime.getRelay().countBusySubscribers()).sum(),
+        peers.computeCongestionMs());
   }
 
   private void onOffers(int sender, BatchOffers message) {

@@ -106,8 +106,11 @@ public final class Gossip {
             offer.engine().lane(), (_, own) -> own.batch().equals(offer.batch()) ? null : own);
   }
 
-  /** Sends the next neighbour what it lacks, if that is due. */
-  public void poll(IntSupplier subscriberCount) {
+  /**
+   * Sends the next neighbour what it lacks, if that is due. Congestion delays repairs, and so
+   * offers.
+   */
+  public void poll(IntSupplier subscriberCount, long congestionMs) {
     if (!hasUnsentOffers || !nextMessage.hasExpired()) {
       return;
     }
@@ -128,7 +131,8 @@ public final class Gossip {
               subscriberCount.getAsInt(),
               List.copyOf(offers.values())));
       int laneIntervalMs = clock.applyPace(epoch.getTiming()).laneIntervalMs();
-      nextMessage.restart(Math.max(MIN_INTERVAL_MS, laneIntervalMs / INTERVALS_PER_BATCH));
+      nextMessage.restart(
+          Math.max(MIN_INTERVAL_MS, (laneIntervalMs + congestionMs) / INTERVALS_PER_BATCH));
     }
   }
 }

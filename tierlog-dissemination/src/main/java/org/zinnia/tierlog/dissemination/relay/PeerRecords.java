@@ -107,7 +107,7 @@ public final class PeerRecords {
    * Returns by how much congestion may delay a correct parent. In an overload every push is queued,
    * and a change of parent only adds copies and hops. A false report gains a liar that one delay.
    */
-  long computeCongestionMs() {
+  public long computeCongestionMs() {
     long overloadMs = isOverloaded() ? clock.applyPace(epoch.getTiming()).laneTimeoutMs() / 2 : 0;
     return Math.max(overloadMs, SERVICE_FACTOR * computeServiceMs());
   }

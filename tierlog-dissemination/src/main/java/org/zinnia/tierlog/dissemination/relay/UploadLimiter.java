@@ -11,7 +11,7 @@ import org.zinnia.tierlog.protocol.cluster.Timing;
  */
 public final class UploadLimiter {
   /** Below this upload, copies are not what keeps a replica busy. */
-  private static final int MIN_BYTES_PER_MS = 10_000;
+  private static final int MIN_BYTES_PER_MS = 2000;
 
   private final StepClock clock;
   private final Timing timing;
