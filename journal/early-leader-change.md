@@ -12,19 +12,22 @@ No voting rule changed. The Spin model already lets a validator enter any view a
 
 ## What each change gains alone
 
-`simulate load --members 28 --committees 4 --load-mb-s 4 --fault pause:even`. The mean over eight seeds of the worst second's p99, in ms. Seeds differ by 200 ms, and by 800 ms on busy hosts.
+`simulate load --members 28 --committees 4 --load-mb-s 4 --fault pause:even`, with the new relay. The mean over eight seeds of the worst second's p99, in ms. Seeds differ by 900 ms, so the majority's gain is within the noise.
 
-| Build | Quiet hosts | `--busy-hosts` |
-|---|---|---|
-| **Age limit of 238 ms, and a majority** | **1,371** | **1,846** |
-| The earlier limit of 358 ms | 1,474 | 1,895 |
-| A quorum instead of the majority | 1,387 | 1,922 |
-| A limit of 159 ms | 1,331 | 1,709 |
+| Build | Worst second |
+|---|---|
+| **Age limit of 238 ms, and a majority** | **1,567** |
+| The earlier limit of 358 ms | 1,705 |
+| A quorum instead of the majority | 1,607 |
+| A limit of 159 ms | 1,437 |
 
-The gains are small. A crash, which is noticed at once, costs only about 170 ms less than a pause now does. The rest is the slower rounds of a bare quorum, and the bundles that are sent again.
+**`simulate load` overstates the detection by 200 ms.** It runs each replica in slices of 8 ms, which the engine reads as a lag of 6 ms, and a lag widens the age limit. The table's builds have that rule switched off; with it, the first row is 1,724.
+We noticed this late. The simulated overloads below are therefore evidence only for a limit of 438 ms, and not for the rule that yields it. The slices should not count as lag, and the pace may then make the rule needless.
+
+The gains are small. Before that rule and the new relay, a crash, which is noticed at once, cost only about 170 ms less than a pause. The rest is the slower rounds of a bare quorum, and the bundles that are sent again.
 The shortest limit was not taken, since a stall of a quarter timeout then deposes a leader, which `LeaderStallTest` forbids.
 
-| Fault, six seeds, before streams were kept to two lanes | Release 0.5.0 | Keepalives and a majority, no uplink monitors | With the first vote instead of them |
+| Fault, six seeds, before that rule and the spare lanes | Release 0.5.0 | Keepalives and a majority, no uplink monitors | With the first vote instead of them |
 |---|---|---|---|
 | `pause:leaders` | 1,060 | 958 | |
 | `throttle_upload:leaders` after 7 s of load | 1,535 | 1,417 | **1,077** |
@@ -32,7 +35,7 @@ The shortest limit was not taken, since a stall of a quarter timeout then depose
 
 In a view's first 5 s a lane's leader reports no slow link, since it drains a backlog. A link that fails just then is found only by the commit timer, which is a loss against the release.
 
-Under `throttle_cpu:leaders` the age never reaches its limit, since a leader stops for only 18 ms at a time. The lag replaces all five leaders within 1.2 to 2.5 s.
+Under `throttle_cpu:leaders` the age never reaches its limit, since a leader stops for only 18 ms at a time. The lag replaces all five leaders within 1.2 to 2.5 s, in the simulator.
 
 ## Real processes
 
