@@ -9,4 +9,4 @@ A replica reported an executed state only with its next vote.
 
 **Fix.** [Each small block has a digest, and new outcomes count as work](../prompt-outcomes.md). Under version 5 the wait for the fourth block remains.
 
-**Test.** `CommitPathTest.aQuietLogCertifiesAnOutcomeWithin250MsOfTheReceiptAndThenIdles`.
+**Test.** `CommitPathTest.aQuietLogCertifiesAnOutcomeWithin170MsOfTheReceiptAndThenIdles`.

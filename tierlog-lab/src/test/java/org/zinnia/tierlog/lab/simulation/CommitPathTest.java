@@ -123,7 +123,7 @@ class CommitPathTest {
   /** Bug 1520: the state waited for every fourth block, and for idle blocks to certify it. */
   @ParameterizedTest(name = "{0} members")
   @ValueSource(ints = {24, 105})
-  void aQuietLogCertifiesAnOutcomeWithin250MsOfTheReceiptAndThenIdles(int memberCount) {
+  void aQuietLogCertifiesAnOutcomeWithin170MsOfTheReceiptAndThenIdles(int memberCount) {
     Cluster cluster =
         Fixtures.startCluster(
             createSpec(memberCount).withProtocolVersion(ProtocolVersion.LATEST),
@@ -138,7 +138,7 @@ class CommitPathTest {
       long sequence = client.createInstruction();
       assertThat(scheduler.runUntil(() -> client.getSavedCount() > sequence, 2000)).isTrue();
       long height = entry.getLog().getCommittedHeight();
-      assertThat(scheduler.runUntil(() -> entry.getServedHeight() >= height, 250)).isTrue();
+      assertThat(scheduler.runUntil(() -> entry.getServedHeight() >= height, 170)).isTrue();
       scheduler.runFor(1000);
       assertThat(entry.getLog().getCommittedHeight()).isLessThan(height + 8);
     }

@@ -1,6 +1,7 @@
 package org.zinnia.tierlog.ordering.block;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -48,7 +49,7 @@ final class StatusReporter {
   }
 
   /** Reports new outcomes at once unless {@code isVoteExpected}, since clients wait for them. */
-  void poll(LeaderLink link, boolean isVoteExpected) {
+  void poll(LeaderLink link, BooleanSupplier isVoteExpected) {
     if (reported == null
         || !link.getView().equals(reportedView)
         || (!link.isAwaitingFirstProposal() && isReportDue(reported, isVoteExpected))) {
@@ -56,9 +57,9 @@ final class StatusReporter {
     }
   }
 
-  private boolean isReportDue(OrderingMessage.Status last, boolean isVoteExpected) {
+  private boolean isReportDue(OrderingMessage.Status last, BooleanSupplier isVoteExpected) {
     boolean hasNewOutcomes = executedStates.addsOutcomes(last.executedHeight(), Long.MAX_VALUE);
-    return (hasNewOutcomes && !isVoteExpected)
+    return (hasNewOutcomes && !isVoteExpected.getAsBoolean())
         || (nextReport.hasExpired()
             && (isRepeatRequested || hasNewOutcomes || !getLaneStatuses().equals(last.lanes())));
   }

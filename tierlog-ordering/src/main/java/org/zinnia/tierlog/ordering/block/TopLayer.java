@@ -501,7 +501,7 @@ public final class TopLayer extends TierHost {
       cutVerifier.verifyAhead();
     }
     if (!isCatchingUp()) {
-      reporter.poll(getLink(), chain.getHeldHeight() > chain.getRoot().height());
+      reporter.poll(getLink(), () -> chain.streamProposals().anyMatch(this::needsCommit));
       probe.poll(getLink());
     }
     getLink().poll();
