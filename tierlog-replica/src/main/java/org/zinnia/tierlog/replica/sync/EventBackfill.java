@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.Deadline;
@@ -55,7 +54,7 @@ final class EventBackfill {
   private final Set<Integer> exhaustedPeers = new HashSet<>();
 
   /** By member: its feed up to the end of a gap, so that a peer that lags can prove the gaps. */
-  private final Map<Integer, MerkleAccumulator> feeds = new ConcurrentHashMap<>();
+  private final Map<Integer, MerkleAccumulator> feeds = new HashMap<>();
 
   private Cursor cursor = new Cursor();
   private List<Long> answeredVersion = List.of();
@@ -64,6 +63,9 @@ final class EventBackfill {
   private int fruitlessTurnCount;
   private volatile boolean isTaskRunning;
   private volatile boolean hasTaskFailed;
+
+  /** The result of {@link #shortenFeed}, with its member. */
+  private volatile Map.@Nullable Entry<Integer, MerkleAccumulator> shortenedFeed;
 
   EventBackfill(
       StepClock clock,
@@ -161,6 +163,11 @@ final class EventBackfill {
 
   /** Returns false if the source has been asked for everything. */
   private boolean requestNextRange(EventStore.Gaps gaps, CertifiedState state) {
+    Map.Entry<Integer, MerkleAccumulator> shortened = shortenedFeed;
+    if (shortened != null) {
+      shortenedFeed = null;
+      feeds.put(shortened.getKey(), shortened.getValue());
+    }
     int peer = sources.selectSource();
     cursor = cursorsByPeer.computeIfAbsent(peer, _ -> new Cursor());
     for (EventStore.BatchRange range : gaps.ranges()) {
@@ -207,7 +214,7 @@ final class EventBackfill {
           EventStore.Reader reader = store.getEventStore().openReader(gap.member(), feed);
           MerkleProof proof = reader.proveLeaf(gap.endBatch(), feed.leafCount());
           if (proof.computeRoot(reader.getNode(0, gap.endBatch())).equals(feed.computeRoot())) {
-            feeds.put(gap.member(), proof.getPreviousAccumulator());
+            shortenedFeed = Map.entry(gap.member(), proof.getPreviousAccumulator());
           }
         });
   }

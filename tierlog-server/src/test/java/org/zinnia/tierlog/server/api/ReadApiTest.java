@@ -255,7 +255,7 @@ class ReadApiTest {
     GetBalanceRequest balanceRequest = GetBalanceRequest.newBuilder().setMember(2).build();
     var outcomes = futures.getOutcomes(GetOutcomesRequest.newBuilder().setIndex(6).build());
     var balance = futures.getBalance(balanceRequest.toBuilder().setMinIndex(7).build());
-    assertThat(verifySummary(stub.getBalance(balanceRequest)).logSize()).isZero();
+    assertThat(verifySummary(stub.getBalance(balanceRequest)).logSize()).isEqualTo(5);
 
     api.commitBlock();
 
