@@ -17,6 +17,7 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.lab.simulation.cluster.Cluster;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.cluster.Machine;
+import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
@@ -109,7 +110,22 @@ class DamagedSourceTest {
       withExceptions = AssertionError.class)
   void theyDoSoIfOnlyThePlansBlockNamesTheSnapshot() {
     isLastStateNew = true;
-    theOtherVotersTakeTheSnapshotFromAPeerWhileTheSourceIsPaused(1);
+    checkPlan(
+        32 << 20,
+        () -> {
+          // The other two voters must not have begun to copy from the source.
+          Runnable heal = cluster.getNetwork().blockLinks(List.of(survivor), emptied.subList(1, 3));
+          Checks.checkState(
+              cluster.getScheduler().runUntil(() -> holdsPlanBlock(emptied.getFirst()), 60_000),
+              "no voter has copied the plan's block");
+          survivor.setPaused(true);
+          cluster.getScheduler().runFor(120_000);
+          assertThat(emptied).allMatch(machine -> machine.getStatus().isActive());
+          heal.run();
+          survivor.setPaused(false);
+          assertThatThrownBy(() -> cluster.getScheduler().runFor(600_000))
+              .isInstanceOf(DiscardedLogException.class);
+        });
   }
 
   /** Bug 1330: the plan's boundary makes the source a standby. */
