@@ -1,7 +1,6 @@
 package org.zinnia.tierlog.execution;
 
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -122,9 +121,11 @@ public final class LogExecutor implements StateTransfer {
     stateListener = listener;
   }
 
-  /** Has {@code executor} write the large snapshots of the last span, instead of the caller. */
-  public void setSnapshotExecutor(Executor executor) {
-    snapshotWriter.setExecutor(executor);
+  /**
+   * Has {@code snapshotRunner} write the large snapshots of the last span, instead of the caller.
+   */
+  public void setSnapshotRunner(BackgroundRunner snapshotRunner) {
+    snapshotWriter.setRunner(snapshotRunner);
   }
 
   /** A reader that fails to retain a state finds its successor, which is published first. */

@@ -1,8 +1,5 @@
 package org.zinnia.tierlog.execution;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.core.port.ExecutionStore;
 import org.zinnia.tierlog.core.port.SnapshotDraft;
@@ -16,62 +13,59 @@ final class SnapshotWriter {
   /** A smaller state is written in about the time that the syncs before it take. */
   private static final long MIN_BACKGROUND_BYTES = 4 << 20;
 
-  private record Write(
-      ExecutionSnapshot snapshot, SnapshotDraft draft, CompletableFuture<Void> completion) {}
+  private record Write(SnapshotDraft draft, BackgroundRunner.Completion completion) {}
 
   private final ExecutionStore store;
-  private Executor executor = Runnable::run;
+  private BackgroundRunner runner = BackgroundRunner.DIRECT;
   private @Nullable Write write;
 
   SnapshotWriter(ExecutionStore store) {
     this.store = store;
   }
 
-  void setExecutor(Executor executor) {
-    this.executor = executor;
+  void setRunner(BackgroundRunner runner) {
+    this.runner = runner;
   }
 
   void startWrite(ExecutionSnapshot snapshot) {
     finishWrite();
     SnapshotDraft draft = store.prepareSnapshot(snapshot.getHeight(), snapshot::toChunks);
-    snapshot.retain();
     boolean isLarge = snapshot.application().getEncodedBytes() >= MIN_BACKGROUND_BYTES;
-    write =
-        new Write(
-            snapshot,
-            draft,
-            CompletableFuture.runAsync(draft::writeChunks, isLarge ? executor : Runnable::run));
+    snapshot.retain();
+    Runnable task =
+        () -> {
+          try {
+            draft.writeChunks();
+          } finally {
+            snapshot.release();
+          }
+        };
+    write = new Write(draft, (isLarge ? runner : BackgroundRunner.DIRECT).startTask(task));
     pollWrite();
   }
 
-  /** Publishes a snapshot whose chunks are durable. */
+  /** Publishes a snapshot whose chunks are durable, or throws the failure of its write. */
   void pollWrite() {
-    if (write != null && write.completion.isDone()) {
-      finishWrite();
-    }
+    publishDraft(/* waits= */ false);
+  }
+
+  /** Like {@link #pollWrite}, but waits for the chunks. */
+  void finishWrite() {
+    publishDraft(/* waits= */ true);
   }
 
   boolean isWriting() {
     return write != null;
   }
 
-  /** Waits for the current write, and publishes its snapshot or throws its failure. */
-  void finishWrite() {
+  private void publishDraft(boolean waits) {
     Write current = write;
-    if (current == null) {
-      return;
-    }
+    // A failure is thrown only once.
     write = null;
-    try {
-      current.completion.join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    } finally {
-      current.snapshot.release();
+    if (current != null && current.completion.pollTask(waits)) {
+      current.draft.publish();
+    } else {
+      write = current;
     }
-    current.draft.publish();
   }
 }

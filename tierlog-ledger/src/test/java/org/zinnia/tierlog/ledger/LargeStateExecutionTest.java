@@ -89,7 +89,11 @@ class LargeStateExecutionTest {
   @Test
   void executionGoesOnWhileASnapshotIsWritten() {
     Deque<Runnable> writes = new ArrayDeque<>();
-    executor.setSnapshotExecutor(writes::add);
+    executor.setSnapshotRunner(
+        task -> {
+          writes.add(task);
+          return _ -> writes.isEmpty();
+        });
     executeBlocks(530, 1);
     assertThat(writes).hasSize(1);
 

@@ -71,7 +71,7 @@ final class ExecutionSupervisor implements AutoCloseable {
                 new DeferringRunner(guard, store.getCommittedHeight(), protocol::getStatus),
                 times -> protocol.queueEvent(replica -> replica.onRunsExecuted(times))),
             guard.getHistoryRunner());
-    executor.setSnapshotExecutor(Thread.ofPlatform().name("snapshot").daemon()::start);
+    executor.setSnapshotRunner(new SnapshotThread());
     updateInstalledJars();
   }
 
