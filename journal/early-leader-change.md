@@ -53,6 +53,8 @@ The release's runs were on another such machine, and did not alternate with thes
 - With stalls on every host of a bare quorum, each round waits for the stalled one: the median was 0.7 to 0.9 s throughout. The worst seconds were not at the first leader change.
 - **One run missed P4 in its warm-up.** 1,911 instructions from the first seconds of load on cold JVMs took over 5 s; the first few took 5.3 to 5.7 s. It was not traced. That run had 79 timeout votes for a high lag, and 13 for inclusion deadlines.
   With 40 cold replicas on four cores, the lag caused 158 of 350 timeout votes. The tolerated lag has since grown by the pace, which was not measured again.
+- **Cold JVMs,** one run of eight replicas on four busy cores at 500/s. After a power cut each engine changed its leader once, as it must. But the *first load* of the new cluster cost tier 2 two leaders and a lane three, mostly for late commits.
+  The threefold limits last only for 6 s after a restart, and the pace needs about a second of probes. That may be what missed P4 above.
 
 ## What failed
 
@@ -84,3 +86,5 @@ After a power cut a leader cannot stay, because it may have forgotten a proposal
 
 - **A first proposal that is also the claim.** It would save a round trip, about 0.1 s in the traces, and changes a voting rule.
 - **One short deadline for each tier.** `delay_work` therefore still costs about 4.5 s.
+- **Refusing to vote under protocol versions 1 to 4.** The engine has no gate of those versions. The live ones are in `TermStart`, `BlockRules`, `LaneValidator`, `RecoveryPlan`, `WriterElection`, `GenerationGate`, `PendingBundle`, `TransferOptions` and `KeyGenerator`.
+  The larger job is the tests: `ReleasedCluster`, `LabUpgradeTest` and the simulations that set an earlier version make their old data by running it, and would need stored data instead.
