@@ -64,7 +64,7 @@ and a proof 2.5 times as large. With four children a branch is exactly one cache
 
 - **Copied paths, not an overlay.** A write set that other threads merge into the tree would take the copying off the execution thread. But every read and scan would have to merge several layers.
 - **Counted references, not the collector.** A snapshot that is promoted to the old generation would keep a copy of the state until a full collection. A weak reference remains for callers that never release.
-- **The latest version that has a replaced node lists it.** Freeing by the oldest version would let one download retain 400 MB a second.
+- **The latest version that has a replaced node lists it.** Freeing by the oldest version would let one download retain 200 MB a second.
 - **A bitmap, not free lists by size.** With random inserts all leaves grow through the sizes together, and would leave each list behind.
 - **A branch's hash covers its prefix,** so that a proof of absence needs no neighbouring leaf.
 - **No incremental snapshot.** At 120,000 transfers a second, two thirds of the leaves change in 7 s, and every chunk of 1 MiB in one block. A row-level increment is the log in another form.
@@ -77,13 +77,58 @@ and a proof 2.5 times as large. With four children a branch is exactly one cache
 
 | Step | A million accounts | On the execution thread | 100 million |
 |---|---|---|---|
-| Pages of version 5 | 2.0-2.3 | 2.0-2.3 | |
+| Pages of version 5 | 2.0-2.3 | 2.0-2.3 | 22.7-25.7 |
 | Trees, through `MemorySegment` | 5.3-5.6 | 2.3-2.6 | |
 | The same with the JVM's default options, for comparison | 2.9-3.0 | 1.1 | |
 | One constant segment for all memory | 4.8-6.9 | 2.2-3.2 | |
 | Raw addresses | 3.4-3.7 | 1.4-1.6 | 9.4-9.6 |
 | Huge pages for the slabs. Not kept | 4.1-4.3 | 1.7 | 12.7-13.9, at a higher load |
-| Overlapped misses for siblings and free lines; an access starts where its prefetch ended | 3.1-3.3 | 1.4 | SHA-256's share of the profile rose from 15% to about 22% |
+| Overlapped misses for siblings and free lines; an access starts where its prefetch ended | 3.1-3.3 | 1.4 | 8.0-9.2 |
 
 A replica compiles without uncommon traps and with five levels of inlining. The checks of `MemorySegment` then become several calls for each access. The commit "Keep the rows of version 6 in trees outside the heap" has that variant.
 Raw addresses need `sun.misc.Unsafe`, which a later JDK will remove. `NativeMemory` is the only class to change then.
+The last step is within the noise of these runs. A profile is steadier: at a million accounts, SHA-256's share rose from 22% to 28%.
+
+On the same busy machine:
+
+| Case | Result |
+|---|---|
+| 100 million random keys of 16 bytes with values of 8, and a digest after 2,400 | 3.7 to 6.1 µs elapsed for an insert in each tenth, or at least 165,000/s. 3.35 GB, and 2.26 GB as chunks. The longest collection took 17 ms |
+| Creating 100 million accounts: one by one; from lists of 256 rows; from runs of bytes | 33 s; not timed alone; 2.8 s. Version 5 takes 9.3 s |
+| Converting 100 million accounts at the activation, with the digest: from lists; from runs | 10.3 s; 3.5 s |
+| Encoding and loading 100 million accounts; as many random rows | 2.7 to 5.5 s; 14 s |
+| 64 million accounts at 8,000/s, with four replicas and the load on four cores: ready after a kill; after a wiped disk | 21 s, before the first snapshot and with accounts from lists; 28 s |
+
+## A million accounts
+
+`bench ingest --cores 4 --zipf 0` on a quiet 32-core machine (AMD EPYC), in three runs that alternate with release 0.5.0, beside two other such benchmarks.
+The trees were those of commit "Document the state of version 6, and add its benchmark", changed to compute a digest after every block of under 50,000 instructions. The release computes one after 4 to 12.
+
+| | Release 0.5.0 | Trees |
+|---|---|---|
+| Highest rate | 785,000; 626,000; 778,000 | 803,000; 671,000; 725,000 |
+| Execution and hashing at that rate, µs | 0.42; 0.61; 0.57 | 0.66; 1.01; 0.80, and under 0.15 of hashing |
+| Execution and hashing at 120,000/s, µs | 1.03; 0.97; 1.35 | 2.44; 3.94; 3.73 |
+| The whole replica at 120,000/s, cores | 1.04; 1.04; 1.25 | 1.12; 1.63; 1.57 |
+
+**The highest rate is within the release's range, but a small state costs more CPU.** At the highest rate a descent of nine levels replaces one probe of a cache. At 120,000/s most of the difference is the more frequent digests.
+In those runs the release took 49,000 to 66,000/s with 100 million accounts, with pauses of 0.9 to 1.3 s.
+
+## What went wrong
+
+- Creating accounts one by one was three times slower than with pages. `bench ingest` then stopped for good after the replica's 45 s of creation, and does not after a short one. The cause was not traced. The script never sends anything twice.
+- Two tables can share an id, if a jar declares one that a ledger of version 3 left behind. The first version would have thrown at the activation.
+- `viewValue` first returned a copy, which made a stranger's rejected void of a large reservation costly. `RejectionCostTest` found it.
+- With a summary after each block, the states within the lag limit exceeded the budget for uncertified ones. It is now 1.5 GiB.
+- Several ranges in flight from one peer gain little in the simulator, where each peer's share of its upload is the limit. Several peers do gain.
+
+## What remains
+
+- A transfer on 100 million accounts costs two to three times its limit. Most of the rest is cache misses: each copied branch has three siblings elsewhere, and moves between two cores.
+- A jar's block is not overlapped with the previous digest, and only keys of 8 bytes are prefetched.
+- A download is verified again as a whole on the protocol thread, and loaded by one thread. A replica asks for no snapshot when only its execution lags.
+- Replay computes every digest, although a later certified one would cover them.
+- A state that execution abandons is freed only by a full collection, which the limit on native memory triggers. Slabs are never returned, and rows of very different sizes can fragment them.
+- Rows that a hook adds have no quota, and no metric shows the memory or the quota's use.
+- The state must fit in memory. Leaves are immutable once hashed, so cold ones could move to a file.
+- No independent model tester has tried power cuts, damaged files, lying sources or the activation on real processes with a large state.
