@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.client.FakeCluster;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.RetryToken;
@@ -229,6 +230,36 @@ class IsoRetryTest {
 
     try (Gateway standby = fixture.startGateway(0, directory.resolve("standby"))) {
       assertThat(postFile(standby, file)).isEqualTo(first);
+    }
+  }
+
+  /** Bug 1691: the settled payment got AM05. */
+  @Test
+  void repeatsTheFirstStatusWithAnAliasInTheHeaderAfterTheAccountHasChanged() throws Exception {
+    String agent = createAgent("InstdAgt", "BBBBFRPP");
+    String file =
+        createFile("run", createKeyedTransaction("key", ""))
+            .replace("</GrpHdr>", agent + "</GrpHdr>");
+    String agentWithAlias =
+        agent.replace("</BICFI>", "</BICFI><ClrSysMmbId><MmbId>123456</MmbId></ClrSysMmbId>");
+    var first = postFile(fixture.gateway, file);
+    assertThat(first.getFirst().getTxSts()).isEqualTo("ACSC");
+    fixture.cluster.changeApplication(GatewayFixture.createAgents("AAAADEFF", "BBBBFRPP=1"));
+
+    assertThat(postFile(fixture.gateway, file.replace(agent, agentWithAlias))).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1693: each member has its own idempotency keys",
+      withExceptions = AssertionError.class)
+  void paysOnceIfThePayingAgentRetriesThroughItsNewMember() throws Exception {
+    String file = createFile("run", createKeyedTransaction("key", ""));
+    String index = postFile(fixture.gateway, file).getFirst().getClrSysRef();
+    fixture.cluster.changeApplication(GatewayFixture.createAgents("CCCCDEFF", "BBBBFRPP;AAAADEFF"));
+
+    try (Gateway newMember = fixture.startGateway(1, directory.resolve("second"))) {
+      assertThat(postFile(newMember, file).getFirst().getClrSysRef()).isEqualTo(index);
     }
   }
 

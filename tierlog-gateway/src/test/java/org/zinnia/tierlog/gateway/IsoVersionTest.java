@@ -85,6 +85,9 @@ class IsoVersionTest {
         .isEqualTo("2030-01-01T00:00:00Z");
     assertThat(readExpiry(createExpiring("group", "2031-01-01T00:00:00Z", "2040-01-01T00:00:00Z")))
         .isEqualTo("2031-01-01T00:00:00Z");
+    // Bug 1694.
+    assertThat(readExpiry(createExpiring("end", "2040-01-01T24:00:00Z", "2030-01-31T24:00:00Z")))
+        .isEqualTo("2030-02-01T00:00:00Z");
 
     assertRejected(
         postFile(

@@ -30,10 +30,14 @@ import org.zinnia.tierlog.gateway.payment.Payment;
 import org.zinnia.tierlog.gateway.payment.SavedPayment;
 import org.zinnia.tierlog.gateway.payment.SubmitResult;
 import org.zinnia.tierlog.gateway.writer.PaymentStore;
+import org.zinnia.tierlog.protocol.Checks;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 import org.zinnia.tierlog.protocol.cluster.Configuration;
 import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.protocol.ledger.AgentDirectory;
+import org.zinnia.tierlog.protocol.ledger.AgentHolder;
 import org.zinnia.tierlog.protocol.ledger.Outcome;
+import org.zinnia.tierlog.protocol.ledger.PaymentAgents;
 import org.zinnia.tierlog.protocol.ledger.Transfer;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
@@ -46,6 +50,10 @@ public final class FileSettlement {
 
   /** A batch goes to the writer only with a configuration that was proven current so recently. */
   private static final Duration MAX_CONFIGURATION_AGE = Duration.ofSeconds(2);
+
+  /** What a request's payments were resolved with and encrypted for, and when it was fetched. */
+  private record RequestStart(
+      long timeNs, long configurationNumber, @Nullable AgentDirectory directory) {}
 
   private final Quota memory =
       new Quota(PaymentFile.MAX_MEMORY_BYTES, "bytes of pacs.008 messages in progress");
@@ -97,8 +105,10 @@ public final class FileSettlement {
       long expiresAtMs,
       Consumer<StatusReport> sink) {
     try (Quota.Lease lease = memory.acquireLease(0)) {
+      long startNs = System.nanoTime();
       PaymentFile.Context context = fetchContext(expiresAtMs);
-      long configurationNumber = cipher.getConfigurationNumber();
+      RequestStart start =
+          new RequestStart(startNs, cipher.getConfigurationNumber(), context.directory());
       PaymentFile file = readFile(input, charset, context, lease);
       long deadlineNs = System.nanoTime() + timeout.toNanos();
       Runnable termCheck = termGuard.createTermCheck();
@@ -117,7 +127,7 @@ public final class FileSettlement {
             PaymentFile submitted = file.removeTransactions(withheld.keySet());
             Map<Integer, LogResult> results = new HashMap<>(withheld);
             Map<String, SubmitResult> resultsByKey =
-                submitPayments(caller, submitted, configurationNumber, deadlineNs);
+                submitPayments(caller, submitted, start, deadlineNs);
             Set<String> refusedKeys = removeRefusals(resultsByKey);
             results.putAll(
                 resolveResults(
@@ -236,9 +246,8 @@ public final class FileSettlement {
     }
   }
 
-  /** The messages are encrypted for {@code configurationNumber}, or a later configuration. */
   private Map<String, SubmitResult> submitPayments(
-      Caller caller, PaymentFile file, long configurationNumber, long deadlineNs) {
+      Caller caller, PaymentFile file, RequestStart start, long deadlineNs) {
     Map<String, SubmitResult> resultsByKey = new HashMap<>();
     splitBatches(file.listPayments()).stream()
         .gather(
@@ -252,7 +261,7 @@ public final class FileSettlement {
                         () ->
                             router.submitUntilAccepted(
                                 batch.size(),
-                                () -> encryptForCurrentKeys(batch, configurationNumber, deadlineNs),
+                                () -> prepareBatch(batch, start, deadlineNs),
                                 caller.getName(),
                                 deadlineNs))))
         .flatMap(List::stream)
@@ -291,15 +300,59 @@ public final class FileSettlement {
     return new RetryResolver(client, checkpoints, cipher, deadlineNs).resolveResults(file, results);
   }
 
-  /** An upload, a takeover or a pause may outlast a governance record that replaces a key. */
-  private List<Payment> encryptForCurrentKeys(
-      List<Payment> payments, long configurationNumber, long deadlineNs) {
-    checkpoints.refreshIfOlderThan(MAX_CONFIGURATION_AGE, deadlineNs);
-    return cipher.getConfigurationNumber() == configurationNumber
+  /** An upload, a takeover or a pause may outlast the replacement of a key or an agent's member. */
+  private List<Payment> prepareBatch(List<Payment> payments, RequestStart start, long deadlineNs) {
+    Checkpoint checkpoint = checkpoints.refreshIfOlderThan(MAX_CONFIGURATION_AGE, deadlineNs);
+    boolean hasSameConfiguration = cipher.getConfigurationNumber() == start.configurationNumber();
+    Configuration configuration = epochs.getLatestEpoch().getConfiguration();
+    if (start.directory() != null
+        && configuration.application().jarSha256() == null
+        && (!hasSameConfiguration
+            || System.nanoTime() - start.timeNs() > MAX_CONFIGURATION_AGE.toNanos())) {
+      checkHolders(
+          payments,
+          start.directory(),
+          directory.fetchDirectory(configuration, checkpoint, deadlineNs));
+    }
+    return hasSameConfiguration
         ? payments
         : payments.stream()
             .map(payment -> cipher.encryptAgain(payment, UnaryOperator.identity()))
             .toList();
+  }
+
+  /**
+   * Throws if an agent of {@code payments} has left its member, who could decrypt the message. A
+   * payment that names no agents may have any of those in {@code earlier}.
+   */
+  private static void checkHolders(
+      List<Payment> payments, AgentDirectory earlier, AgentDirectory current) {
+    boolean namesAllAgents = true;
+    for (Payment payment : payments) {
+      PaymentAgents agents = payment.agents();
+      if (agents == null) {
+        namesAllAgents = false;
+      } else {
+        checkHolder(current, agents.payer().name(), payment.transfer().payer().member());
+        checkHolder(current, agents.payee().name(), payment.transfer().payee().member());
+      }
+    }
+    if (!namesAllAgents) {
+      earlier
+          .governed()
+          .getHolders()
+          .forEach((name, holder) -> checkHolder(current, name, holder.member()));
+    }
+  }
+
+  private static void checkHolder(AgentDirectory current, String name, int member) {
+    AgentHolder holder = current.findHolder(name);
+    // The router would retry UNAVAILABLE. ApiException.runAfterSubmission turns this into a 503.
+    Checks.checkArgument(
+        holder != null && holder.member() == member,
+        "member %d has lost agent %s during this request",
+        member,
+        name);
   }
 
   /**

@@ -9,10 +9,10 @@ import org.zinnia.tierlog.protocol.cluster.Checkpoint;
 
 /** Keeps the process's view of the governance records current. It blocks. Thread-safe. */
 final class FreshCheckpoints {
-  private final CoalescedRead<Checkpoint> refreshes;
+  private record Refresh(long startNs, Checkpoint checkpoint) {}
 
-  /** When a refresh that has succeeded was requested. */
-  private volatile @Nullable Long refreshStartNs;
+  private final CoalescedRead<Checkpoint> refreshes;
+  private volatile @Nullable Refresh lastRefresh;
 
   FreshCheckpoints(CoalescedRead<Checkpoint> refreshes) {
     this.refreshes = refreshes;
@@ -22,14 +22,15 @@ final class FreshCheckpoints {
   Checkpoint fetchCheckpoint(long deadlineNs) {
     long startNs = System.nanoTime();
     Checkpoint checkpoint = awaitResult(refreshes.requestRead(), deadlineNs);
-    refreshStartNs = startNs;
+    lastRefresh = new Refresh(startNs, checkpoint);
     return checkpoint;
   }
 
-  void refreshIfOlderThan(Duration maxAge, long deadlineNs) {
-    Long startNs = refreshStartNs;
-    if (startNs == null || System.nanoTime() - startNs > maxAge.toNanos()) {
-      fetchCheckpoint(deadlineNs);
-    }
+  /** Returns a checkpoint that was committed at most {@code maxAge} before this call. */
+  Checkpoint refreshIfOlderThan(Duration maxAge, long deadlineNs) {
+    Refresh refresh = lastRefresh;
+    return refresh == null || System.nanoTime() - refresh.startNs() > maxAge.toNanos()
+        ? fetchCheckpoint(deadlineNs)
+        : refresh.checkpoint();
   }
 }

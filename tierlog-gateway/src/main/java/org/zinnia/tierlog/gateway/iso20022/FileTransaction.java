@@ -47,7 +47,7 @@ public record FileTransaction(
   public boolean isRetryOf(Transfer saved) {
     ParsedTransaction stored = StoredMessage.parseFirstTransaction(saved.attachment());
     return digest.matchesStored(stored.transaction().digest())
-        && (agentsDigest.equals(stored.digestAgents())
+        && (agentsDigest.equals(stored.digestAgentNames())
             || accounts.equals(List.of(saved.payer(), saved.payee())));
   }
 

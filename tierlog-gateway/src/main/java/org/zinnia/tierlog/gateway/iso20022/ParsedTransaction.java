@@ -76,6 +76,11 @@ record ParsedTransaction(ParsedElement header, ParsedElement transaction) {
         || (transaction.error() != null && transaction.root().hasRepeatedPath(DECIDING_NAMES));
   }
 
+  /** Covers the names under which the directory lists the agents, without their aliases. */
+  Hash digestAgentNames() {
+    return digestAgents(new Agent(getPayer().getName(), ""), new Agent(getPayee().getName(), ""));
+  }
+
   Hash digestAgents() {
     return digestAgents(getPayer(), getPayee());
   }

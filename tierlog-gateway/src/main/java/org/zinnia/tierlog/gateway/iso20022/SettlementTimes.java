@@ -68,9 +68,16 @@ record SettlementTimes(String date, String fromTime, String rejectTime) {
   /** Parses an {@code XpryDtTm}, or "" for none. */
   static long parseExpiryMs(String text) {
     try {
+      // An xs:dateTime may name the end of a day as 24:00:00.
+      String dayStart = text.replaceFirst("T24:00:00(\\.0+)?(?=[Z+-])", "T00:00:00");
       return text.isEmpty()
           ? Transfer.NO_EXPIRY
-          : Math.max(0, OffsetDateTime.parse(text).toInstant().toEpochMilli());
+          : Math.max(
+              0,
+              OffsetDateTime.parse(dayStart)
+                  .plusDays(dayStart.equals(text) ? 0 : 1)
+                  .toInstant()
+                  .toEpochMilli());
     } catch (DateTimeException | ArithmeticException e) {
       throw new IllegalArgumentException(
           "XpryDtTm is " + text + ", expected a time with an offset, such as 2030-01-31T17:00:00Z",

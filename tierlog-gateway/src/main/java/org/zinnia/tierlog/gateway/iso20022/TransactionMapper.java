@@ -150,7 +150,7 @@ final class TransactionMapper {
             .setUETR(UETR.matcher(uetr).matches() ? uetr : null),
         key,
         parsed.transaction().digest(),
-        parsed.digestAgents(),
+        parsed.digestAgentNames(),
         payment == null
             ? findAccounts(parsed)
             : List.of(payment.transfer().payer(), payment.transfer().payee()),

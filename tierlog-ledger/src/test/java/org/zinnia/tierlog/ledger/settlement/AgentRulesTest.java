@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.application.ApplicationConfiguration;
 import org.zinnia.tierlog.application.MemberInfo;
 import org.zinnia.tierlog.application.Query;
@@ -183,6 +184,17 @@ class AgentRulesTest {
     timestampMs++;
     assertThat(payAgent("B", "1:0")).isEqualTo(Outcome.AGENT_MISMATCH);
     assertThat(payAgent("B", "1:2")).isEqualTo(Outcome.SETTLED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1692: a choice remembers only one replaced account",
+      withExceptions = AssertionError.class)
+  void aReplacedAccountStaysValidAfterASecondChoice() {
+    chooseAccount("B", "1:2", EUR);
+    chooseAccount("B", "1:1", EUR);
+
+    assertThat(payAgent("B", "1:0")).isEqualTo(Outcome.SETTLED);
   }
 
   @Test
