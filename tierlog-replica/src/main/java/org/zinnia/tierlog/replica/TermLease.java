@@ -83,9 +83,15 @@ final class TermLease {
     this.nextQuery = new Deadline(clock);
   }
 
-  /** Reports that tier 2 has been restored from the store. */
+  /**
+   * Reports that tier 2 has been restored from the store. A backup may end with blocks that a plan
+   * gives up, so it commits only those for which it has the certificate itself.
+   */
   void onRestored(TopLayer topLayer) {
     ownHeight = topLayer.getStoredHeight();
+    if (!witness.canConfirmTerm()) {
+      ownHeight = Math.min(ownHeight, topLayer.getCheckpoint().height() + topLayer.getCommitLag());
+    }
   }
 
   void onNotice(int sender, PeerMessage.TermNotice notice) {
