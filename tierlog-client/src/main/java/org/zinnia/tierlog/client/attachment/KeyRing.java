@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -64,16 +65,25 @@ final class KeyRing<K> {
                     .toBytes());
   }
 
-  /** Reads a counted list of recipients, and returns the first key that a secret unwraps. */
+  /**
+   * Reads a counted list of recipients, and returns the key that a secret unwraps. It tries only
+   * the first and the last one with the id of a secret, since each costs a public-key operation and
+   * a payer can repeat an id. The other member may have chosen a key with an equal id, but its
+   * recipients all precede or all follow the reader's.
+   */
   Optional<K> readContentKey(Decoder decoder) {
-    Optional<K> key = Optional.empty();
+    List<Bytes> candidates = new ArrayList<>(1);
     for (int count = decoder.readByte(); count > 0; count--) {
       Bytes recipient = decoder.readFixedBytes(MessageRecipients.RECIPIENT_BYTES);
-      if (key.isEmpty() && secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
-        key = keysByRecipient.getUnchecked(recipient.copy());
+      if (secretsByKeyId.containsKey(recipient.slice(0, KEY_ID_BYTES))) {
+        candidates.add(recipient);
       }
     }
-    return key;
+    return candidates.isEmpty()
+        ? Optional.empty()
+        : keysByRecipient
+            .getUnchecked(candidates.getFirst().copy())
+            .or(() -> keysByRecipient.getUnchecked(candidates.getLast().copy()));
   }
 
   private Optional<byte[]> unwrapKey(Bytes recipient) {
