@@ -56,8 +56,9 @@ final class SubmitCommand implements Callable<Integer> {
   private static final long MAX_TOTAL_BYTES = 256 << 20;
 
   /**
-   * What became of one instruction. {@code status} is saved, conflict, token_reused, pruned,
-   * revoked or timeout. {@code reservation} is the value of {@code --post} and {@code --void}.
+   * What became of one instruction. {@code status} is saved, conflict, token_reused,
+   * attachment_unreadable, pruned, revoked or timeout. {@code reservation} is the value of {@code
+   * --post} and {@code --void}.
    */
   record Result(
       String id,
@@ -142,6 +143,9 @@ final class SubmitCommand implements Callable<Integer> {
   List<Path> files = new ArrayList<>();
 
   private boolean hasRejection;
+
+  /** Whether the token has saved this transfer with an attachment that no key at hand decrypts. */
+  private volatile boolean isEarlierAttachmentUnreadable;
 
   /** The time spent on outcomes that did not come. */
   private long failedOutcomeWaitNs;
@@ -341,15 +345,21 @@ final class SubmitCommand implements Callable<Integer> {
         retry
             .receipt()
             .exceptionallyCompose(
-                failure ->
-                    Throwables.getRootCause(failure) instanceof ConflictException conflict
-                            && conflict.isOwnToken()
-                            && cipher
-                                .decryptRecord(conflict.getWinner().getInstruction())
-                                .filter(earlier -> earlier.instruction().equals(plaintext))
-                                .isPresent()
-                        ? CompletableFuture.completedFuture(conflict.getWinner())
-                        : CompletableFuture.failedFuture(failure)));
+                failure -> {
+                  if (Throwables.getRootCause(failure) instanceof ConflictException conflict
+                      && conflict.isOwnToken()) {
+                    Bytes logged = conflict.getWinner().getInstruction();
+                    RecordCipher.Plaintext earlier = cipher.decryptRecord(logged).orElse(null);
+                    if (earlier != null && earlier.instruction().equals(plaintext)) {
+                      return CompletableFuture.completedFuture(conflict.getWinner());
+                    }
+                    isEarlierAttachmentUnreadable =
+                        earlier == null
+                            && Objects.equals(
+                                Transfer.parseHeader(logged), Transfer.parseHeader(plaintext));
+                  }
+                  return CompletableFuture.failedFuture(failure);
+                }));
   }
 
   private Result awaitResult(
@@ -376,6 +386,18 @@ final class SubmitCommand implements Callable<Integer> {
       }
       if (!(e.getCause() instanceof ConflictException conflict)) {
         throw e;
+      }
+      if (isEarlierAttachmentUnreadable) {
+        output.printProgress(
+            "An earlier run with this token has saved this transfer. Do not submit it again."
+                + " To compare the attachments, put the decryption key of that time beside --key.");
+        Receipt earlier = conflict.getWinner();
+        return new Result(
+            id,
+            "attachment_unreadable",
+            earlier.getIndex(),
+            null,
+            writeReceipt(writer, earlier, ""));
       }
       output.printProgress(Objects.toString(conflict.getMessage()));
       String winnerFile =
@@ -439,6 +461,7 @@ final class SubmitCommand implements Callable<Integer> {
   private boolean isFinal(Result result) {
     return (result.receipt() != null || result.status().equals("conflict"))
         && !result.status().equals("token_reused")
+        && !isEarlierAttachmentUnreadable
         && (result.index() == null || !waitsForOutcome || result.outcome() != null);
   }
 

@@ -125,6 +125,23 @@ class ClientCommandsTest extends ClientCommandsTestBase {
     assertExit(submit(TRANSFER + " --attachment @b " + retryOptions), 1, "token_reused");
   }
 
+  /** Bug 1701. A damaged tag stands for a missing decryption key. */
+  @Test
+  void aRetryThatCannotDecryptItsEarlierRunIsNoReusedToken() throws IOException {
+    assertExit(submit("--from 0:0 --to 1:0 --amount 5 --attachment @a"), 0, "saved at index 0");
+    byte[] logged =
+        Bytes.parseHex(read("--json").parseJson().findValuesAsString("payload_hex").getFirst())
+            .toArray();
+    logged[logged.length - 1] ^= 1;
+    Files.write(directory.resolve("record"), logged);
+    assertExit(submit("--token-file @token --allow-transfers @record"), 0, "saved at index 1");
+    String retryOptions = "--token-file @token --from 0:0 --to 1:0 --attachment @a --amount ";
+
+    assertExit(submit(retryOptions + 5), 1, "attachment_unreadable at index 1");
+    assertExit(submit(retryOptions + 6), 1, "token_reused at index 1");
+    assertThat(read("--json").parseJson().get("entries")).hasSize(2);
+  }
+
   @Test
   void aRecordThatDecodesAsATransferIsSavedOnlyOnRequest() throws IOException {
     Transfer transfer = new Transfer(new AccountId(0, 0), new AccountId(1, 0), 5, Bytes.EMPTY);
