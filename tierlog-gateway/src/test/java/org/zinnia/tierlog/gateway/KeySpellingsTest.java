@@ -59,6 +59,18 @@ class KeySpellingsTest {
     assertFoundAt(LOWER_CASE, index);
   }
 
+  /** Bug 1700. */
+  @Test
+  void aFirstRequestInMixedCaseIsFoundInAnyCase() {
+    JsonNode first = parseJson(caller.postPayment(MIXED_CASE, 5).join());
+    assertThat(first.required("idempotency_key").asString()).isEqualTo(MIXED_CASE);
+
+    for (String key : List.of(LOWER_CASE, UPPER_CASE, MIXED_CASE, LOWER_CASE.replace('b', 'B'))) {
+      assertFoundAt(key, first.required("index").asLong());
+      assertThat(caller.postPayment(key, 5).join().statusCode()).isEqualTo(200);
+    }
+  }
+
   @Test
   void aBatchWithBothCasesPaysOnce() {
     String payment = "{\"idempotency_key\":\"%s\",\"from\":\"0:0\",\"to\":\"1:0\",\"amount\":5}";

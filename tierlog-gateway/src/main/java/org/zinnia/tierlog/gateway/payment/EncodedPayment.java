@@ -15,8 +15,12 @@ record EncodedPayment(
   /** Identifies a pending record of a key prefix. */
   static final String PREFIX_KEY = " prefix";
 
-  EncodedPayment withInstruction(Bytes other) {
-    return new EncodedPayment(key, other, digest, rejectionKey, isMessage);
+  /** {@code signed} is {@code instruction} itself, or its encryption. */
+  EncodedPayment withSignedInstruction(Bytes signed) {
+    return signed.equals(instruction)
+        ? this
+        : new EncodedPayment(
+            KeySpellings.foldMixedCase(key), signed, digest, rejectionKey, isMessage);
   }
 
   SignedKeys.Key toSignedKey() {

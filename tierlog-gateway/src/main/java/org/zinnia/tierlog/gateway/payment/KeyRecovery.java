@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.client.InstructionId;
 import org.zinnia.tierlog.client.LogEntry;
@@ -221,6 +222,10 @@ final class KeyRecovery {
 
   private Optional<KeyTable.Row> createRow(LogEntry entry, LoggedRecord logged) {
     GatewayRecord parsed = logged.content().orElse(null);
+    UnaryOperator<String> selectSpelling =
+        entry.instruction().equals(logged.instruction())
+            ? UnaryOperator.identity()
+            : KeySpellings::foldMixedCase;
     if (parsed != null && parsed.rejection() != null) {
       SavedPayment saved = new SavedPayment(entry.id(), entry.index(), RejectionRecord.DIGEST);
       return Optional.of(new KeyTable.Row(parsed.rejection().idempotencyKey(), saved, false));
@@ -228,14 +233,18 @@ final class KeyRecovery {
     if (parsed != null && parsed.instruction() != null) {
       SavedPayment saved =
           new SavedPayment(entry.id(), entry.index(), parsed.instruction().computeDigest());
-      return Optional.of(new KeyTable.Row(parsed.instruction().idempotencyKey(), saved, false));
+      return Optional.of(
+          new KeyTable.Row(
+              selectSpelling.apply(parsed.instruction().idempotencyKey()), saved, false));
     }
     if (parsed == null || parsed.payment() == null) {
       return WriterStart.createRow(entry);
     }
     Payment payment = cipher.restoreDigest(parsed.payment());
     SavedPayment saved = new SavedPayment(entry.id(), entry.index(), payment.computeDigest());
-    return Optional.of(new KeyTable.Row(payment.idempotencyKey(), saved, payment.isEncrypted()));
+    return Optional.of(
+        new KeyTable.Row(
+            selectSpelling.apply(payment.idempotencyKey()), saved, payment.isEncrypted()));
   }
 
   private long getNextSequence(int stream) {

@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * A UUID in lower case and in upper case is one idempotency key, and any other key is
- * case-sensitive. A key table has the spelling of the first request, so a look-up tries each.
+ * A UUID in any letter case is one idempotency key, and any other key is case-sensitive. A key
+ * table has the spelling of the first request, or its {@link #foldMixedCase lower case}, so a
+ * look-up tries each.
  */
 public final class KeySpellings {
   private static final int UUID_LENGTH = 36;
@@ -27,6 +28,17 @@ public final class KeySpellings {
       return key.equals(upperCase) ? List.of(key) : List.of(key, upperCase);
     }
     return key.equals(upperCase) ? List.of(key, lowerCase) : List.of(key, lowerCase, upperCase);
+  }
+
+  /**
+   * Returns the spelling under which a table stores the {@code key} of an encrypted record, since
+   * no look-up can try every mixed case. A plain record keeps its spelling, because a gateway of
+   * release 0.5.0 may still read the table.
+   */
+  static String foldMixedCase(String key) {
+    return isUuid(key) && !key.equals(key.toUpperCase(Locale.ROOT))
+        ? key.toLowerCase(Locale.ROOT)
+        : key;
   }
 
   private static boolean isUuid(String key) {

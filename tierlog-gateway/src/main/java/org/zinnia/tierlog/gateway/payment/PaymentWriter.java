@@ -217,7 +217,7 @@ public final class PaymentWriter {
     for (KeyedRecord keyed : payments) {
       EncodedPayment payment = EncodedPayment.encode(keyed, timestampMs);
       encoded.add(
-          payment.withInstruction(
+          payment.withSignedInstruction(
               cipher.encryptRecord(keyed, payment.instruction(), streams.member(), caller)));
       keys.addAll(KeySpellings.listSpellings(payment.key()));
       if (payment.rejectionKey() != null) {
@@ -426,7 +426,7 @@ public final class PaymentWriter {
       @Nullable Hash jarSha256,
       Map<String, SavedPayment> tableRows,
       long nowMs) {
-    String key = payment.key();
+    String key = keyed.idempotencyKey();
     String storedKey = selectSpelling(key, tableRows);
     // A conflict also waits for the earlier payment, which a crash could still discard.
     Function<SavedPayment, SubmitResult> toResult =
@@ -440,7 +440,7 @@ public final class PaymentWriter {
                     .flatMap(rejectionKey -> findPaymentIn(rejectionKey, tableRows, toResult)))
         .or(
             () ->
-                findRefusal(payment, keyed.matchesApplication(jarSha256), nowMs)
+                findRefusal(key, payment, keyed.matchesApplication(jarSha256), nowMs)
                     .map(CompletableFuture::completedFuture))
         .orElseGet(
             () ->
@@ -478,8 +478,7 @@ public final class PaymentWriter {
 
   /** The cutoff is read after the key's look-up, so it covers any row that the look-up missed. */
   private Optional<SubmitResult> findRefusal(
-      EncodedPayment payment, boolean matchesApplication, long nowMs) {
-    String key = payment.key();
+      String key, EncodedPayment payment, boolean matchesApplication, long nowMs) {
     if (mayBeInGap(payment) || DatedKeys.isDatedBefore(key, table.getCutoffMs())) {
       return Optional.of(SubmitResult.createRefusal(key, Status.OUTCOME_UNKNOWN));
     }

@@ -118,8 +118,8 @@ record PrunedKeyRecovery(
   }
 
   /**
-   * Adds the pruned records that another table shares with the resumed log, if a recovery plan has
-   * discarded that table's last record and {@code isUseful} accepts them.
+   * Adds the pruned or skipped records that another table shares with the resumed log, if a
+   * recovery plan has discarded that table's last record and {@code isUseful} accepts them.
    */
   boolean tryRestoreTruncatedTable(
       Predicate<TableSummary> isUseful, TableSummary other, RocksKeyTable.RowSource source)
@@ -127,26 +127,16 @@ record PrunedKeyRecovery(
     if (other.anchor().filter(last -> last.isDiscardedIn(log)).isEmpty() || !isUseful.test(other)) {
       return false;
     }
-    Map<Integer, PrunedHistoryException> horizons = new TreeMap<>();
-    for (long stream : other.nextSequences().keySet()) {
-      log.findHorizonAbove(new InstructionId(member, (int) stream, 0))
-          .join()
-          .ifPresent(horizon -> horizons.put((int) stream, horizon));
-    }
     TruncatedTable truncated = TruncatedTable.tryRead(log, member, other, source, table);
     if (truncated == null) {
       return false;
     }
     Map<Long, Long> endSequences = new TreeMap<>();
     long endIndex = 0;
-    for (var horizon : horizons.entrySet()) {
-      long firstIndex = horizon.getValue().getFirstIndex();
-      endSequences.put(
-          (long) horizon.getKey(),
-          Math.min(
-              truncated.getSharedEnd(horizon.getKey(), firstIndex),
-              horizon.getValue().getFirstSequence()));
-      endIndex = Math.max(endIndex, Math.min(firstIndex, truncated.getEndIndex()));
+    for (KeyGap.SkippedRange range : listUnavailableRanges(other)) {
+      long sharedEnd = truncated.getSharedEnd((int) range.stream(), range.endIndex());
+      endSequences.merge(range.stream(), Math.min(sharedEnd, range.endSequence()), Math::max);
+      endIndex = Math.max(endIndex, Math.min(range.endIndex(), truncated.getEndIndex()));
     }
     Optional<InstructionId> sharedId =
         endSequences.entrySet().stream()
@@ -183,8 +173,21 @@ record PrunedKeyRecovery(
                 }));
     LOGGER.log(
         Logger.Level.INFO,
-        "restored the pruned keys below index " + endIndex + " from before a recovery plan");
+        "restored the keys below index " + endIndex + " from before a recovery plan");
     return true;
+  }
+
+  /** Returns the pruned records of the streams of {@code other}, and the table's own gap. */
+  private List<KeyGap.SkippedRange> listUnavailableRanges(TableSummary other) {
+    List<KeyGap.SkippedRange> ranges = new ArrayList<>();
+    for (long stream : other.nextSequences().keySet()) {
+      InstructionId firstId = new InstructionId(member, (int) stream, 0);
+      log.findHorizonAbove(firstId)
+          .join()
+          .ifPresent(horizon -> ranges.addAll(KeyGap.fromHorizon(firstId, horizon).ranges()));
+    }
+    table.getGap().ifPresent(gap -> ranges.addAll(gap.ranges()));
+    return ranges;
   }
 
   private SavedPayment decodeRow(CheckpointFile.Row row) {

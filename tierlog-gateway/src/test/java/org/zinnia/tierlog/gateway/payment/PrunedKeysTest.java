@@ -323,6 +323,51 @@ class PrunedKeysTest {
     assertThat(log.listPaidKeys()).containsExactly("kept", "dropped");
   }
 
+  /** Bug 1702. The other gateway's payment takes the identifier of the dropped one. */
+  @ParameterizedTest
+  @CsvSource({"table, false", "checkpoints, false", "table, true", "checkpoints, true"})
+  void keepsTheUndecryptableKeysOfALogThatAPlanHasTruncated(String survivor, boolean hasLaterWriter)
+      throws IOException {
+    PrunedModelProcess first = openProcess("a").takeOver();
+    assertThat(first.savePayment("kept")).isEqualTo(SAVED);
+    int backupSize = log.entries.size();
+    assertThat(first.savePayment("dropped")).isEqualTo(SAVED);
+    first.writeCheckpoint();
+    first.close();
+    log.truncateLog(backupSize);
+    if (hasLaterWriter) {
+      assertThat(openProcess("other").takeOver().savePayment("later")).isEqualTo(SAVED);
+    }
+
+    PrunedModelProcess resumed =
+        survivor.equals("table") ? openProcess("a", "b") : openProcess("b", "a");
+    MessageCipher cipher = new MessageCipher(List.of(), () -> Payments.CONFIGURATION);
+    resumed.start(
+        new KeyIndex(
+            resumed,
+            ModelLog.MEMBER,
+            resumed.rocksTable,
+            cipher,
+            Duration.ofHours(1),
+            resumed.checkpoints));
+
+    assertThat(resumed.savePayment("kept")).isEqualTo(REPLAYED);
+    assertThat(resumed.savePayment("dropped")).isEqualTo(hasLaterWriter ? OUTCOME_UNKNOWN : SAVED);
+    assertThat(resumed.savePayment("later")).isEqualTo(hasLaterWriter ? OUTCOME_UNKNOWN : SAVED);
+  }
+
+  /** Bug 1700. */
+  @Test
+  void aMixedCaseUuidIsOneKeyWhilePendingAndAfterARebuild() throws IOException {
+    String lowerCase = "8a562c67-ca16-48ba-b074-65581be6f011";
+    PrunedModelProcess first = openProcess("a").takeOver();
+    var _ = first.submitPayment(lowerCase.replace('a', 'A'));
+    assertThat(first.savePayment(lowerCase.replace('b', 'B'))).isEqualTo(REPLAYED);
+
+    assertThat(openProcess("b").takeOver().savePayment(lowerCase)).isEqualTo(REPLAYED);
+    assertThat(log.listPaidKeys()).containsExactly(lowerCase.replace('a', 'A'));
+  }
+
   /** Bug 1345. */
   @ParameterizedTest
   @ValueSource(strings = {"table", "checkpoints"})
