@@ -243,8 +243,8 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
    *     starts after it
    * @param maxAnswerBytes the size from which the answer gets no further batch or chunk
    * @param heldPrefix the chunks of an interrupted transfer, which the answer omits
-   * @param skippedBytes the answer omits the batches that one of this size would have, since those
-   *     are on their way
+   * @param skippedHeight 0, or the height of the previous request's target. The answer then omits
+   *     the batches that the previous one has, since those are on their way
    */
   record BatchRequest(
       EngineId engine,
@@ -253,7 +253,7 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
       ProposalRef target,
       int maxAnswerBytes,
       @Nullable PrefixDigest heldPrefix,
-      int skippedBytes)
+      long skippedHeight)
       implements DisseminationMessage {
     /** Creates a request that skips nothing. */
     public BatchRequest(
@@ -268,7 +268,7 @@ public sealed interface DisseminationMessage extends PeerMessage.Scoped {
 
     public BatchRequest {
       Checks.checkRange("maxAnswerBytes", maxAnswerBytes, 1, Integer.MAX_VALUE);
-      Checks.checkRange("skippedBytes", skippedBytes, 0, 2L * Limits.MAX_BATCH_BYTES);
+      Checks.checkRange("skippedHeight", skippedHeight, 0, Limits.MAX_COUNTER);
       Checks.checkRange("blockHeight", blockHeight, 0, Limits.MAX_COUNTER);
     }
   }

@@ -81,7 +81,7 @@ final class DisseminationMessageCodec {
               .write(m.target())
               .writeInt(m.maxAnswerBytes())
               .writeOptional(m.heldPrefix())
-              .writeInt(m.skippedBytes());
+              .writeLong(m.skippedHeight());
       case BatchResponseEnd m -> out.writeByte(BATCH_RESPONSE_END).write(m.engine());
     }
   }
@@ -120,7 +120,7 @@ final class DisseminationMessageCodec {
               ProposalRef.decode(in),
               in.readInt(),
               in.readOptional(PrefixDigest::decode),
-              in.readInt());
+              in.readLong());
       case BATCH_RESPONSE_END -> new BatchResponseEnd(EngineId.decode(in));
       default -> throw new DecodeException("unknown message type " + type);
     };

@@ -92,9 +92,6 @@ public final class Fetcher {
   private int timeoutExponent;
   private int answerExponent;
 
-  /** The peer whose last answer was long and useful, so that the round trip limits its rate. */
-  private int distantPeer = NONE;
-
   private boolean hasContinuation;
 
   /** The peers whose timeout may still turn out to have cut off an answer that was only slow. */
@@ -194,7 +191,11 @@ public final class Fetcher {
 
   /** Returns whether the next request should overlap the answer that {@code peer} is sending. */
   public boolean isContinuationDue(int peer) {
-    return peer == source && peer == distantPeer && answerExponent == 0 && !hasContinuation;
+    return isReplaying
+        && peer == source
+        && peer == lastHelpfulPeer
+        && answerExponent == 0
+        && !hasContinuation;
   }
 
   /** Sends the source a request whose answer follows the current one. */
@@ -212,9 +213,8 @@ public final class Fetcher {
     allowances.put(source, MAX_ANSWER_BYTES);
     nextRequest.restart(timing.requestTimeoutMs());
 
-    // After a long answer, the source's egress scheduler delays the next one.
     answerTimeout.restart(
-        (peer == distantPeer ? LONG_ANSWER_TIMEOUTS : 1)
+        (isSlowAnswerExpected(peer) ? LONG_ANSWER_TIMEOUTS : 1)
             * getTimeoutMs()
             / (isQuickAnswerExpected(peer) ? NEARBY_TIMEOUT_DIVISOR : 1));
   }
@@ -280,7 +280,7 @@ public final class Fetcher {
     if (peer == source) {
       answerTimeout.extend(
           ((long) byteCount << timeoutExponent) / MIN_ANSWER_BYTES_PER_MS,
-          Math.max(getTimeoutMs(), timing.laneTimeoutMs()));
+          (isSlowAnswerExpected(peer) ? 2 : 1) * Math.max(getTimeoutMs(), timing.laneTimeoutMs()));
     } else if (timedOutPeers.contains(peer)) {
       timedOutPeers.clear();
       timeoutExponent = Math.min(timeoutExponent + 1, MAX_TIMEOUT_EXPONENT);
@@ -294,15 +294,13 @@ public final class Fetcher {
 
   /** Reports the end of an answer, and whether it is known to have been useful. */
   public void onAnswerEnd(int peer, boolean isUseful) {
-    boolean isLong = isAnswerLong();
     allowances.remove(peer);
     if (peer != source) {
       return;
     }
 
-    // A continuation is empty if the long answer before it has reached the target.
-    boolean hasHelped = hasProgress || peer == distantPeer;
-    distantPeer = isLong && isUseful ? peer : NONE;
+    // A continuation is empty if the answer before it has reached the target.
+    boolean hasHelped = hasProgress || (isReplaying && peer == lastHelpfulPeer);
     source = NONE;
     long elapsedMs = clock.getNowMs() - requestedMs;
     // A quick answer shows that the earlier timeouts, which limited its size, had no queue as
@@ -320,6 +318,10 @@ public final class Fetcher {
       if (hasContinuation) {
         awaitAnswer(peer);
       }
+    } else if (hasContinuation && hasProgress) {
+      // Its next answer is on the way, and another peer's would share the link with it.
+      lastHelpfulPeer = NONE;
+      awaitAnswer(peer);
     } else if (!wasTruncated) {
       // A correct peer that is behind or busy answers at once with nothing, which costs little.
       selector.suspendPeer(
@@ -331,12 +333,21 @@ public final class Fetcher {
 
   /**
    * Returns whether the answer in progress has brought something new, and is within the request
-   * timeout, or {@link #LONG_ANSWER_TIMEOUTS} of them for a long answer.
+   * timeout, or {@link #LONG_ANSWER_TIMEOUTS} of them for a replay or a long answer, and {@code
+   * extraMs}.
    */
-  public boolean hasTimelyProgress() {
+  public boolean hasTimelyProgress(long extraMs) {
     return hasProgress
         && clock.getNowMs() - requestedMs
-            < (isAnswerLong() ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs();
+            < (isAnswerLong() || isReplaying ? LONG_ANSWER_TIMEOUTS : 1) * getTimeoutMs() + extraMs;
+  }
+
+  /**
+   * A replay's answer may wait for TCP's slow start, for its retransmission timeout, or for the
+   * source's egress scheduler. It cannot be cancelled, so a second request would halve the speed.
+   */
+  private boolean isSlowAnswerExpected(int peer) {
+    return isReplaying && (peer == lastHelpfulPeer || !nearbyPeers.contains(peer));
   }
 
   private boolean isAnswerLong() {
@@ -352,7 +363,6 @@ public final class Fetcher {
     return clock.getNowMs() < shortTimeoutEndMs
         && !isReplaying
         && timeoutExponent == 0
-        && peer != distantPeer
         && nearbyPeers.contains(peer);
   }
 

@@ -118,6 +118,12 @@ public final class BatchPublisher {
     }
   }
 
+  void onCancellation(int member) {
+    if (sender != null) {
+      sender.onCancellation(member);
+    }
+  }
+
   public void onConnectionLost(int member) {
     if (sender != null) {
       sender.onConnectionLost(member);

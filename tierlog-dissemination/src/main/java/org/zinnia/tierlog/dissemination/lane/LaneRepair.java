@@ -26,6 +26,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  * and those that a block, a proposal or a certificate names and that no neighbour has offered.
  */
 final class LaneRepair {
+  private static final int CONTINUATION_BYTES = 512 << 10;
+
   /** While pushes keep arriving, a batch may be missing for this many fetch delays. */
   private static final int MAX_LAG_FACTOR = 3;
 
@@ -79,8 +81,18 @@ final class LaneRepair {
   /** The size of the batches of the current answer so far. */
   private int answerBytes;
 
+  private int newBatchCount;
+  private @Nullable AnswerStart answerStart;
+  private @Nullable BatchRequest continuation;
+
+  /** The batch up to which a replay now needs the chain. */
+  private @Nullable ProposalRef replayTarget;
+
   /** Whether the newest held batch has turned out not to lead to the requested one. */
   private boolean isOnOtherBranch;
+
+  /** What this replica had when the first batch of an answer arrived. */
+  private record AnswerStart(long blockHeight, ProposalRef parent) {}
 
   LaneRepair(
       StepClock clock,
@@ -153,24 +165,46 @@ final class LaneRepair {
   }
 
   /**
-   * Asks for what follows the current answer, so that a distant source does not idle for a round
-   * trip.
+   * Asks for what follows the current answer once that is well under way. Otherwise the link would
+   * idle for a round trip, and TCP would then send a whole window in one burst.
    */
   private void requestContinuation(int sender, Proposal batch) {
-    answerBytes = Math.min(answerBytes + batch.getBatch().byteCount(), Fetcher.LONG_ANSWER_BYTES);
-    if (request != null
+    if (answerBytes == 0
         && batch.getRef().equals(lastFetched)
+        && !chain.hasReached(batch.getRef())) {
+      answerStart = new AnswerStart(store.getCommittedHeight(), batch.getParent());
+    }
+    // An empty batch must count too, so that only the first one passes the check above.
+    answerBytes += 1 + batch.getBatch().byteCount();
+    // Buffered pushes follow such a target, and would be fetched again.
+    if (request == null
+        || answerStart == null
+        || !orphans.listHolders(request.target()).isEmpty()) {
+      return;
+    }
+    long targetHeight = request.target().height();
+    boolean isHalfDone = 2 * batch.getHeight() > answerStart.parent().height() + targetHeight;
+    if ((isHalfDone || answerBytes >= CONTINUATION_BYTES)
+        && replayTarget != null
+        && replayTarget.height() >= targetHeight
         && fetcher.isContinuationDue(sender)) {
-      fetcher.sendContinuation(
+      continuation =
           new BatchRequest(
               request.engine(),
-              store.getCommittedHeight(),
-              batch.getRef(),
-              request.target(),
-              Fetcher.LONG_ANSWER_BYTES,
+              answerStart.blockHeight(),
+              answerStart.parent(),
+              replayTarget,
+              request.maxAnswerBytes(),
               null,
-              Fetcher.LONG_ANSWER_BYTES - answerBytes));
+              targetHeight);
+      fetcher.sendContinuation(continuation);
     }
+  }
+
+  private void resetAnswer() {
+    answerBytes = newBatchCount = 0;
+    answerStart = null;
+    continuation = null;
   }
 
   /** A fetch would not be faster than the chunks of a leader that keeps the minimum speed. */
@@ -189,18 +223,22 @@ final class LaneRepair {
 
   /**
    * A long chain takes several answers, and only the last proves the others. While the log keeps
-   * growing, they cannot be of a branch that leads nowhere.
+   * growing, they cannot be of a branch that leads nowhere. On a narrow link an answer takes long,
+   * so its source is kept if it has sent batches faster than the lane makes them.
    */
   void onAnswerEnd(int sender) {
-    if (fetcher.isSource(sender)) {
-      answerBytes = 0;
-    }
+    long earnedMs = (long) newBatchCount * timing.laneIntervalMs() / 2;
+    boolean isSource = fetcher.isSource(sender);
     fetcher.onAnswerEnd(
         sender,
         request == null
             || chain.hasReached(request.target())
-            || (fetcher.hasTimelyProgress()
+            || (fetcher.hasTimelyProgress(earnedMs)
                 && clock.getNowMs() - orderedMs < timing.targetDelayMs()));
+    if (isSource) {
+      request = continuation != null && fetcher.isSource(sender) ? continuation : request;
+      resetAnswer();
+    }
   }
 
   void onConnectionLost(int member) {
@@ -235,6 +273,7 @@ final class LaneRepair {
       oldestMissing = missing == null ? null : orphans.findGap(missing);
       missingSinceMs = clock.getNowMs();
     }
+    replayTarget = isCatchingUp && missing != null ? orphans.findGap(missing) : null;
     if (missing == null) {
       return;
     }
@@ -302,7 +341,7 @@ final class LaneRepair {
   private void sendRequest(ProposalRef target, boolean isCatchingUp, List<Integer> likelyHolders) {
     orphans.onRequested(target);
     fetcher.setReplaying(isCatchingUp);
-    answerBytes = 0;
+    resetAnswer();
     request =
         new BatchRequest(
             lane.getCommittee().getEngine(),
@@ -346,6 +385,7 @@ final class LaneRepair {
     }
     if (!chain.hasReached(batch.getRef())) {
       isRelayBehind = true;
+      newBatchCount += fetcher.isSource(sender) ? 1 : 0;
       fetcher.onProgress(sender);
     }
   }

@@ -65,6 +65,7 @@ final class LaneRuntime {
   private final BatchReceiver receiver;
   private final ChunkAssembler assembler;
   private final LaneRepair repair;
+  private final PushPause pushPause;
 
   /** The members that have passed on an invalid proof of a view, and get no further check. */
   private final BitSet invalidProofSenders = new BitSet();
@@ -72,9 +73,11 @@ final class LaneRuntime {
   /** Present in the lane of this replica's own committee. */
   private @Nullable LaneVoter voter;
 
+  private @Nullable BatchPublisher publisher;
   private boolean isFirstPoll = true;
   private @Nullable QuorumCertificate offeredCommit;
   private long commitOfferedMs;
+  private long nextCancellationMs = Long.MIN_VALUE;
 
   /** The last push whose chunks were missing. Its signature lets the fetched batch be relayed. */
   private @Nullable BatchDelivery incompletePush;
@@ -119,6 +122,7 @@ final class LaneRuntime {
     this.assembler = new ChunkAssembler(epoch, committee, misbehavior);
     this.repair =
         new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, parents);
+    this.pushPause = new PushPause(clock, epoch.getTiming().laneTimeoutMs());
     lane.addOrderListener(this::onOrdered);
     lane.setLeaderListener(parents::setLeader);
     lane.setForgerListener(
@@ -127,20 +131,22 @@ final class LaneRuntime {
 
   BatchPublisher createPublisher(Keyring keys) {
     Epoch epoch = environment.epoch();
-    return new BatchPublisher(
-        outbox.getSelf(),
-        clock,
-        epoch.getTiming(),
-        this,
-        view ->
-            new ProposalSender(
-                clock,
-                outbox,
-                keys.selectKeys(epoch.getConfiguration()).replySigner(),
-                epoch,
-                committee,
-                environment.topLayerLeader(),
-                view));
+    publisher =
+        new BatchPublisher(
+            outbox.getSelf(),
+            clock,
+            epoch.getTiming(),
+            this,
+            view ->
+                new ProposalSender(
+                    clock,
+                    outbox,
+                    keys.selectKeys(epoch.getConfiguration()).replySigner(),
+                    epoch,
+                    committee,
+                    environment.topLayerLeader(),
+                    view));
+    return publisher;
   }
 
   void setVoter(LaneVoter ownVoter) {
@@ -181,7 +187,12 @@ final class LaneRuntime {
       }
       case RelayHubs notice -> onHubs(sender, notice.hubs());
       case RelayRefusal _ -> parents.onRefusal(sender);
-      case RelayCancellation _ -> relay.removeSubscriber(sender);
+      case RelayCancellation _ -> {
+        relay.removeSubscriber(sender);
+        if (publisher != null) {
+          publisher.onCancellation(sender);
+        }
+      }
       case PeerMessage.Scoped _ when voter != null -> voter.onMessage(sender, message, bundles);
       default ->
           misbehavior.reportMisbehavior(sender, "unexpected message for " + message.engine());
@@ -251,10 +262,13 @@ final class LaneRuntime {
       return;
     }
     boolean isCatchingUp = environment.isCatchingUp().getAsBoolean();
+    boolean isReplaying = pushPause.pollPaused(isCatchingUp, lane.hasRequired());
     if (voter != null) {
-      if (isFirstPoll) {
-        // It changes nothing, but the transport finds out if the first leader's process is down.
+      // A replay needs the whole link. The first cancellation changes nothing, but the transport
+      // finds out if the first leader's process is down.
+      if (isFirstPoll || (isReplaying && clock.getNowMs() >= nextCancellationMs)) {
         isFirstPoll = false;
+        nextCancellationMs = clock.getNowMs() + environment.epoch().getTiming().laneTimeoutMs() / 3;
         outbox.send(lane.getLeader(), new RelayCancellation(committee.getEngine()));
       }
       voter.poll();
@@ -265,9 +279,8 @@ final class LaneRuntime {
     if (!isCatchingUp) {
       offerStalledCommit();
     }
-    // Pushes resume once they would extend the chain.
-    boolean isReplaying = isCatchingUp || (parents.isPaused() && lane.hasRequired());
-    parents.poll(isReplaying && voter == null, repair.getChunkDeadlineMs());
+
+    parents.poll(isReplaying, repair.getChunkDeadlineMs());
     repair.poll(voter, isCatchingUp, peers.getResumedMs());
   }
 

@@ -16,6 +16,7 @@ import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelayCancellation;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
 import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.protocol.Limits;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
@@ -261,7 +262,9 @@ public final class ParentSelector {
       isPaused = isCatchingUp;
       offersByPeer.clear();
       if (!isPaused) {
-        sendSubscription(parent, getReceivedRank());
+        // The replay is fetching the parent's recent batches, and the first pushes queue behind it.
+        subscribedMs = clock.getNowMs() + epoch.getTiming().laneTimeoutMs();
+        sendSubscription(parent, new Rank(getReceivedRank().view(), Limits.MAX_COUNTER));
       }
     }
     if (offersByPeer.isEmpty()) {

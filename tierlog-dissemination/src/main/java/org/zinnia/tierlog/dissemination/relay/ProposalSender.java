@@ -52,6 +52,12 @@ public final class ProposalSender {
   /** Its link may be what has failed. */
   private int previousLeader = RelayPlan.NONE;
 
+  /** By slot: until when a member's last cancellation holds. */
+  private final long[] cancelledUntilMs;
+
+  /** A member that has not voted up to here is absent. */
+  private long requiredHeight;
+
   private List<Integer> hubs = List.of();
   private long nextHubNoticeMs;
   private @Nullable ProposalRef lastSent;
@@ -73,6 +79,8 @@ public final class ProposalSender {
     this.topLayerLeader = topLayerLeader;
     this.view = view;
     this.votedHeights = new long[committee.getSize()];
+    this.cancelledUntilMs = new long[committee.getSize()];
+    Arrays.fill(cancelledUntilMs, Long.MIN_VALUE);
   }
 
   public View getView() {
@@ -103,7 +111,8 @@ public final class ProposalSender {
     for (int member : members) {
 
       boolean getsBody =
-          !RelayPlan.isLarge(committee, proposal) || (isFirstCopy && hubs.contains(member));
+          (!RelayPlan.isLarge(committee, proposal) || (isFirstCopy && hubs.contains(member)))
+              && !isReplaying(member);
       (getsBody ? bodyReceivers : headerReceivers).add(member);
     }
     outbox.multicast(bodyReceivers, delivery);
@@ -132,6 +141,19 @@ public final class ProposalSender {
     }
   }
 
+  /** An absent member that cancels is replaying, and gets only headers for a timeout. */
+  public void onCancellation(int member) {
+    if (committee.contains(member)) {
+      cancelledUntilMs[committee.getIndex(member)] =
+          clock.getNowMs() + epoch.getTiming().laneTimeoutMs();
+    }
+  }
+
+  private boolean isReplaying(int member) {
+    int slot = committee.getIndex(member);
+    return votedHeights[slot] < requiredHeight && clock.getNowMs() < cancelledUntilMs[slot];
+  }
+
   public void onConnectionLost(int member) {
     if (committee.contains(member)) {
       votedHeights[committee.getIndex(member)] = NO_VOTE;
@@ -154,7 +176,7 @@ public final class ProposalSender {
     if (required != null) {
       certifiedHeights.headMap(required.getKey()).clear();
     }
-    long requiredHeight = required == null ? 0 : required.getValue();
+    requiredHeight = required == null ? 0 : required.getValue();
     List<Integer> selected =
         RelayPlan.selectHubs(
             epoch,

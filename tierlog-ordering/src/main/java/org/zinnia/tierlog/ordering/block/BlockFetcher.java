@@ -43,6 +43,9 @@ final class BlockFetcher {
   /** The target of the last request. */
   private @Nullable ProposalRef requested;
 
+  /** The height above which that request has asked for blocks. */
+  private long requestedHeight;
+
   BlockFetcher(
       StepClock clock,
       Outbox outbox,
@@ -72,6 +75,9 @@ final class BlockFetcher {
   }
 
   void onResponse(int sender, OrderingMessage.BlockResponse response) {
+    if (fetcher.isExpected(sender)) {
+      fetcher.onAnswerPart(sender, 0);
+    }
     QuorumCertificate certificate = response.certificate();
     ProposalRef tip = target;
     if (certificate != null && certificate.isCommit()) {
@@ -93,7 +99,9 @@ final class BlockFetcher {
     if (tip != null && inbox.addChain(response.blocks(), tip)) {
       fetcher.onProgress(sender);
 
-      isComplete = tip.height() >= getKnownHeight();
+      isComplete =
+          tip.height()
+              >= Math.min(getKnownHeight(), requestedHeight + BlockProcessor.PREFETCH_BLOCKS);
     }
     fetcher.onAnswerEnd(sender, isComplete);
   }
@@ -121,9 +129,16 @@ final class BlockFetcher {
    */
   void poll(boolean isLeaderSilent, boolean needsDescendants) {
     updateTarget();
-    List<Proposal> waiting = needsDescendants ? inbox.getCommittedPath() : List.of();
+    boolean isReplaying = inbox.getCommitLag() > BlockProcessor.PREFETCH_BLOCKS;
+    fetcher.setReplaying(isReplaying);
+    List<Proposal> waiting = needsDescendants || isReplaying ? inbox.getCommittedPath() : List.of();
     waitingHeight = 0;
-    if (!waiting.isEmpty() && waiting.size() < BlockProcessor.LOOKAHEAD_BLOCKS) {
+    // A replay fetches the next blocks before its lanes have run out of targets.
+    if (!waiting.isEmpty()
+        && waiting.size()
+            < (isReplaying
+                ? 2 * BlockProcessor.PREFETCH_BLOCKS
+                : BlockProcessor.LOOKAHEAD_BLOCKS)) {
       waitingHeight = waiting.getLast().getHeight();
       ProposalRef gap =
           inbox.findGap(Objects.requireNonNull(inbox.getHighestCommit()).getCommitted());
@@ -133,6 +148,7 @@ final class BlockFetcher {
         target != null || (isLeaderSilent && !pollingEnd.hasExpired() && nextPoll.hasExpired());
     if (isDue && fetcher.pollReady()) {
       requested = target;
+      requestedHeight = Math.max(waitingHeight, chain.getRoot().height());
       nextPoll.restart(epoch.getTiming().roundTripMs());
       // A vote waits for a short gap, and only the leader is known to be alive and to hold it.
       boolean asksLeader = !isLeaderSilent && inbox.getCommitLag() <= EngineConfig.PIPELINE_DEPTH;

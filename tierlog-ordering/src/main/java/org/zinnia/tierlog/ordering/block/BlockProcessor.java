@@ -28,10 +28,11 @@ import org.zinnia.tierlog.protocol.log.Proposal;
  */
 final class BlockProcessor {
   /**
-   * While it catches up, a replica requests the batches of this many blocks at a time, and one such
-   * step ahead. A lane that waits for a slow peer then does not stop the others.
+   * While it catches up, a replica requests the batches of this many blocks ahead. A lane that
+   * waits for a slow peer then does not stop the others, and a narrow link seldom idles between
+   * answers.
    */
-  private static final int PREFETCH_BLOCKS = 32;
+  static final int PREFETCH_BLOCKS = 96;
 
   /** Among this many blocks above the log's end, one carries the certificate of another. */
   static final int LOOKAHEAD_BLOCKS = 1 + EngineConfig.PIPELINE_DEPTH;
@@ -171,8 +172,7 @@ final class BlockProcessor {
   }
 
   private void prefetchBatches(List<Proposal> path) {
-    int count = 2 * PREFETCH_BLOCKS - (int) (chain.getRoot().height() % PREFETCH_BLOCKS);
-    Block block = path.get(Math.min(path.size(), count) - 1).getBlock();
+    Block block = path.get(Math.min(path.size(), PREFETCH_BLOCKS) - 1).getBlock();
     for (int lane = 0; lane < lanes.size(); lane++) {
       LaneChain laneChain = lanes.get(lane).getChain();
       ProposalRef tip = block.cut().get(lane).batch();

@@ -61,10 +61,7 @@ public final class CommitPause {
         // Otherwise no later state will come, and the log may need this replica for empty blocks.
         && latestHeight > certifiedHeight) {
       isPaused = true;
-      // A source keeps offering the state that it has pinned, for half the snapshot lag.
-      deadline.restart(
-          SEARCH_TIMEOUTS * timeoutMs
-              + (long) options.snapshotLagBlocks() * parameters.blockIntervalMs() / 2);
+      deadline.restart(SEARCH_TIMEOUTS * timeoutMs + options.computePinMs(parameters));
     }
   }
 }

@@ -63,14 +63,17 @@ record HistoryReader(ReplicaStore store, Network network, EpochChain epochs) {
     int start =
         findStartIndex(
             batches.stream().map(StoredBatch::ref).toList(), request.held(), request.target());
+    int maxBytes = request.maxAnswerBytes();
+    int skippedEnd = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     for (long skippedBytes = 0;
-        skippedBytes < request.skippedBytes() && start < batches.size();
+        skippedBytes < Math.min(answerBytes, maxBytes)
+            && start < skippedEnd
+            && batches.get(start).ref().height() <= request.skippedHeight();
         start++) {
       skippedBytes += store.readBatch(batches.get(start).position()).body().getLength();
     }
     int end = Math.min(batches.size(), start + MAX_ANSWER_BATCHES);
     long byteCount = 0;
-    int maxBytes = request.maxAnswerBytes();
     for (int index = start; index < end && byteCount < Math.min(answerBytes, maxBytes); index++) {
       BatchRecord batch = store.readBatch(batches.get(index).position());
       BatchAnswers.createMessages(batch, request.heldPrefix()).stream()

@@ -147,10 +147,7 @@ final class SnapshotSource {
     Pin fresh = new Pin(latest, clock.getNowMs());
     boolean hasBlock = hasBlock(fresh);
     // Age is in time, not in blocks: the log may be stopped until the requester has caught up.
-    long minAgeMs =
-        (long) options.snapshotLagBlocks()
-            * epochs.getLatestEpoch().getParameters().blockIntervalMs()
-            / 2;
+    long minAgeMs = options.computePinMs(epochs.getLatestEpoch().getParameters());
     boolean isDue = pins.isEmpty() || fresh.createdAtMs - pins.getLast().createdAtMs > minAgeMs;
     if (isDue && !hasBlock && fresh.satisfies(request)) {
       fresh.spanBase = findSpanBase(fresh.getHeight());

@@ -38,15 +38,27 @@ public record SyncOptions(
     Checks.checkRange("totalBytesPerSecond", totalBytesPerSecond, 1, Integer.MAX_VALUE);
   }
 
-  /** Returns the production values. */
+  /**
+   * Returns the production values. A leader without a queue needs two fifths of the block interval.
+   */
   public static SyncOptions derive(Parameters parameters) {
     return new SyncOptions(
-        Math.max(64, SNAPSHOT_LAG_MS / parameters.blockIntervalMs()),
+        computeLagBlocks(parameters.blockIntervalMs() * 2 / 5),
         SyncMessage.StateRequest.MAX_LENGTH,
         128 << 20,
         64 << 20,
         128 << 20,
         List.of());
+  }
+
+  /** Returns for how long a source keeps offering the state that it has pinned. */
+  long computePinMs(Parameters parameters) {
+    int intervalMs = parameters.blockIntervalMs();
+    return (long) Math.min(snapshotLagBlocks, computeLagBlocks(intervalMs)) * intervalMs / 2;
+  }
+
+  private static int computeLagBlocks(int blockIntervalMs) {
+    return Math.max(64, SNAPSHOT_LAG_MS / Math.max(1, blockIntervalMs));
   }
 
   /** Returns options under which a short simulation loads snapshots in several ranges. */

@@ -132,6 +132,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Limits what a machine with a {@link Processor} receives from replicas. */
+  public void limitDownload(Machine machine, double bandwidthMbitS) {
+    downlinks[machine.getIndex()] = new SharedLink(scheduler, bandwidthMbitS);
+  }
+
   public void restoreUpload(Machine machine) {
     limitUpload(
         machine,
