@@ -40,6 +40,32 @@ A replica with hardly any current peers in its region gets about 17 MB/s for eac
 replicas gained nothing on the log through repeated power cuts and their drains. A peer's first answer includes the handshake and slow start, and so gets it
 avoided just when its connection is fast. Allowing that answer a target delay, or pipelining requests, was not measured.
 
+## A narrow link (bug 1512)
+
+A replica with twice the log's bandwidth, 140 ms from its peers, never repaid an outage of 20 s. The first suspects were timeouts and duplicate answers. The main cause was simpler: its lane's leader kept pushing batches that it could
+not store, which took exactly the spare half of the link.
+
+Each row includes those above it. The simulated case is the first of `NarrowLinkReplayTest`, which starts 500 blocks behind, on one seed. The real one is `benchmarks/wide-area/run catch-up`, once each on shared cores.
+
+| Change | Simulated: blocks behind after 30 s | Real TCP |
+|---|---|---|
+| Release 0.5.0 | 606 | Not ready after 60 s, with two or three snapshots |
+| No pushes during a replay; a snapshot from 30 s of lag instead of 12 | 246 | |
+| Batches 96 blocks ahead instead of 32 to 64; blocks fetched before they run out; a slow source is kept | 44 | 387 behind after 49 s |
+| The next request overlaps the answer; longer timeouts for distant peers | Caught up after 27 s | Ready after 46 s |
+| No padding for a minute after a lost connection | | Ready after 33 s, and 39 s on busier cores |
+
+The link carried 1.8 MB/s of batches, so 26 s is the limit. The rest goes to dialling, slow start, and the pushes of the first second.
+
+**Wrong guesses.**
+
+- *Send headers to any member that has not voted lately.* A distant replica that fetches each batch is always one behind, so it never voted again. The replica now asks for the pause, and the request expires.
+- *Keep CUBIC when losses come from a full queue.* Three flows that started BBR at once had lost a third of their packets, and starved the votes' connections. But two of them carried padding and duplicates. Alone, BBR filled the link
+  at once, while CUBIC was still at 1.5 MB/s after 45 s, with 439 blocks to go.
+- *Resume with the parent's recent batches.* They repeated the last answer, filled the link, and pushed the replica back over the threshold, again and again. It now subscribes to new batches only, and fetches the gap.
+
+While a replay fills a narrow link, its control connections still lose packets, and headers can be a second late. The replica cannot vote then anyway.
+
 ## Rejected on paper
 
 - **Staying with any peer that sends new batches.** A corrupted committee can send a branch without end. An incomplete answer

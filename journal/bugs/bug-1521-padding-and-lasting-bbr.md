@@ -8,7 +8,7 @@ Fixed. **Found by** an independent model tester, over real TCP at an MTU of 1,50
 The choice of BBR counted all retransmissions, also those of an outage.
 
 **Fix.** Padding frames follow each other at once. They have 32 KiB, and `TCP_NOTSENT_LOWAT` keeps the rest out of the socket, so that a batch waits for little of it. Padding ends when slow start does.
-`LossDetector` ignores retransmissions around a timeout, counts samples instead of packets, and restores CUBIC after 30 s without a loss.
+It waits a minute after a lost connection. `LossDetector` ignores retransmissions around a timeout unless a backlog lasts, counts samples instead of packets, and restores CUBIC after 30 s without a loss.
 
 | `benchmarks/wide-area/run` | 0.5.0 | Fixed |
 |---|---|---|
