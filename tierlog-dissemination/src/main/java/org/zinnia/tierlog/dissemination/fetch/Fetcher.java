@@ -25,7 +25,7 @@ public final class Fetcher {
    * The size of an answer to a replay from another region. With one more batch, it fits in a send
    * queue.
    */
-  public static final int LONG_ANSWER_BYTES = 2 * Limits.MAX_BATCH_BYTES - (256 << 10);
+  public static final int LONG_ANSWER_BYTES = Limits.MAX_BATCH_BYTES * 5 / 2;
 
   private static final int NONE = -1;
   private static final long MIN_BACKOFF_TIMEOUTS = 8;
@@ -50,8 +50,8 @@ public final class Fetcher {
   private static final int MAX_TIMEOUT_EXPONENT = 3;
 
   /**
-   * An answer ends with the batch that takes it past {@link #LONG_ANSWER_BYTES} at most. The rest
-   * covers {@link #PART_OVERHEAD_BYTES} for each part.
+   * The last part of an answer starts below this. What exceeds {@link #LONG_ANSWER_BYTES} covers a
+   * large bundle's chunks, and {@link #PART_OVERHEAD_BYTES} for each part.
    */
   private static final long MAX_ANSWER_BYTES = 3L * Limits.MAX_BATCH_BYTES;
 

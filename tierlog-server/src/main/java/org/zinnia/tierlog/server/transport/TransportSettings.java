@@ -36,7 +36,7 @@ public record TransportSettings(
   /** With the accepted ones, ten handshakes a second: a tenth of a core in a cold JVM. */
   private static final int PRECONNECT_INTERVAL_MS = 200;
 
-  /** Has room for an answer to a pull, which is about 8 MiB, besides relayed batches. */
+  /** Has room for an answer to a pull, which is about 10 MiB, besides relayed batches. */
   private static final long BULK_PEER_BYTES = 16 * MIB;
 
   /**
