@@ -24,6 +24,9 @@ class NarrowLinkReplayTest {
   /** The spare bandwidth repays the outage in 20 s. */
   private static final int MAX_CATCH_UP_S = 30;
 
+  /** The pause of pushes outlasts the replay by two timeouts, and their gap is then fetched. */
+  private static final int MAX_RESUME_S = 35;
+
   @ParameterizedTest
   @CsvSource({"4, 1, 1, 140", "8, 2, 4, 140", "10, 1, 2, 20"})
   void catchesUpAtTheSpeedOfItsLink(
@@ -51,7 +54,7 @@ class NarrowLinkReplayTest {
                 10,
                 LoadFault.parse("none"),
                 2,
-                25 + MAX_CATCH_UP_S,
+                25 + MAX_RESUME_S,
                 0),
             1);
     Cluster cluster = simulation.getCluster();
@@ -78,7 +81,7 @@ class NarrowLinkReplayTest {
                       + Objects.requireNonNull(replica.getStatus()).missingBlockCount()));
     }
     List<Long> pulledBytes = new ArrayList<>();
-    for (int second : List.of(MAX_CATCH_UP_S, MAX_CATCH_UP_S + 2)) {
+    for (int second : List.of(MAX_RESUME_S, MAX_RESUME_S + 2)) {
       scheduler.scheduleAt(
           OUTAGE_START_MS + OUTAGE_MS + 1000L * second,
           () ->
