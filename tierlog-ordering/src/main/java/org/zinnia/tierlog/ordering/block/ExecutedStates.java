@@ -47,7 +47,7 @@ public final class ExecutedStates {
   }
 
   public void add(StateSummary summary) {
-    if (summary.block().height() > executedHeight + StateSummary.INTERVAL_BLOCKS) {
+    if (summary.block().height() > executedHeight + 1) {
       resumedHeight = summary.block().height();
     }
     executedHeight = summary.block().height();

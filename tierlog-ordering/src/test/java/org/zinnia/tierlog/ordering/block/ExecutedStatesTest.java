@@ -18,6 +18,16 @@ class ExecutedStatesTest {
         .containsExactly(20L, 24L);
   }
 
+  /** Bug 1630. */
+  @Test
+  void aSnapshotMaySkipASingleState() {
+    ExecutedStates states = new ExecutedStates();
+    LongStream.of(1, 2, 4).forEach(height -> states.add(createSummary(height)));
+
+    assertThat(LongStream.rangeClosed(1, 5).filter(states::hasExecuted))
+        .containsExactly(1L, 2L, 4L);
+  }
+
   @Test
   void aComputedStateStaysUsableAfterAGap() {
     ExecutedStates states = new ExecutedStates();
