@@ -164,12 +164,14 @@ class ArchiveImportTest {
     // The block against which items are proven must lie above the lost ranges.
     cluster.extendHistory();
     Map<RepairCluster.Item, Object> expected = cluster.readItems(source);
+    // A lost segment may have blocks above the end of the first archive.
+    MemoryDisk laterArchive = copyLog(source);
     cluster.loseSegmentEverywhere(index + 20);
     cluster.loseSegmentEverywhere(index);
     cluster.replaceDisk(importer, source, cluster.readItems(source));
     cluster.waitUntilCurrent();
 
-    assertThat(importArchive(stopImporter(), archive)).isEmpty();
+    assertThat(importArchive(stopImporter(), laterArchive)).isEmpty();
 
     importer.startProcess();
     cluster.machines.forEach(machine -> cluster.checkWholeOnceReady(machine, expected));

@@ -21,6 +21,7 @@ import org.zinnia.tierlog.core.port.HistoryUnavailableException;
 import org.zinnia.tierlog.core.port.LogStore;
 import org.zinnia.tierlog.core.port.Salvage;
 import org.zinnia.tierlog.core.port.Span;
+import org.zinnia.tierlog.core.port.StoredRun;
 import org.zinnia.tierlog.execution.query.BlockCache;
 import org.zinnia.tierlog.execution.query.ProofBuilder;
 import org.zinnia.tierlog.lab.simulation.RepairCluster.Item;
@@ -249,7 +250,8 @@ class LostBlockTest {
     deleteEverywhere(cluster, List.of("outcomes.data", "outcome-nodes.index"));
     cluster.run.commitBlocks(200);
     cluster.extendHistory();
-    Map<Item, Object> expected = cluster.readSurvivingItems();
+    // Replicas store their states at different heights, and so have lost different outcomes.
+    Map<Item, Object> expected = cluster.readItems(cluster.machines.getLast());
     assertThat(expected)
         .containsKey(new Item(RepairCluster.ItemKind.OUTCOME, cluster.getLogSize() - 1));
 
@@ -419,6 +421,14 @@ class LostBlockTest {
     Map<Item, Object> served = cluster.readSurvivingItems();
     assertThat(served)
         .containsKey(new Item(RepairCluster.ItemKind.ENTRY, cluster.getLogSize() - 1));
+    // The gap's last block is not above those roots. An old disk may serve its outcomes from a
+    // detached record, although its batches are lost.
+    CommittedBlock gapEnd = blocks.get((int) source.getLog().getSpans().get(1).baseHeight() - 1);
+    for (StoredRun stored : gapEnd.runs()) {
+      LongStream.range(stored.run().firstIndex(), stored.run().getEndIndex())
+          .filter(index -> !served.containsKey(new Item(RepairCluster.ItemKind.ENTRY, index)))
+          .forEach(index -> served.remove(new Item(RepairCluster.ItemKind.OUTCOME, index)));
+    }
 
     for (Machine wiped : cluster.machines) {
       wiped.wipeDisk();
