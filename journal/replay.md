@@ -53,9 +53,12 @@ Each row includes those above it. The simulated case is the first of `NarrowLink
 | No pushes during a replay; a snapshot from 30 s of lag instead of 12 | 246 | |
 | Batches 96 blocks ahead instead of 32 to 64; blocks fetched before they run out; a slow source is kept | 44 | 387 behind after 49 s |
 | The next request overlaps the answer; longer timeouts for distant peers | Caught up after 27 s | Ready after 46 s |
-| No padding for a minute after a lost connection | | Ready after 33 s, and 39 s on busier cores |
+| No padding for a minute after a lost connection | | Ready after 33 s. On busier cores 39 s, and once not within 40 s |
 
-The link carried 1.8 MB/s of batches, so 26 s is the limit. The rest goes to dialling, slow start, and the pushes of the first second.
+The link carried 1.8 MB/s of batches, so 26 s is the limit. The rest goes to dialling, slow start, and the pushes of the first second. The last changes (a longer time for a source's
+first answer, and answers of 10 MiB) ran only in the simulator. An outage that is long enough for a snapshot was not measured on a narrow link.
+
+At 48 MB/s and 140 ms, one answer arrives in each round trip. Answers of 8 MiB gave about 54 MB/s, which hardly gained on the log, so they now have 10 MiB.
 
 **Wrong guesses.**
 

@@ -18,6 +18,7 @@ Every instruction was saved, and every history passed. [Benchmarking](../docs/re
 | `third/random` | 1,838, 1,900, 1,537 | 2,000 |
 | `third/stall` | **2,067**, 1,732, **2,189** | 1,800 |
 
+- The rows `third/crash`, `slow-leaders`, `round-trips` and the lies were not part of these runs.
 - A replica used 0.72 to 0.77 cores without a fault, so 21 of the 32 cores were busy. A design that needs a third more CPU saturates this machine.
 - A paused third costs its worst seconds at the start. While it lasts, p99 is 0.7 to 0.8 s, and its return adds about 0.1 s.
 - Under stalls, the worst seconds come at any time, and 7 to 10 leaders change in 20 s.

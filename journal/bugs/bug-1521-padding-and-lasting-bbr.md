@@ -15,6 +15,8 @@ It waits a minute after a lost connection. `LossDetector` ignores retransmission
 | `padding`: the median window | 2.0 MB/s | 16.4 MB/s |
 | `outages`: sockets with BBR after the splits; 30 s later | 8; they never return | 2; 0 |
 
+Each figure is one run on shared cores, from before the delay of a minute and the rule for a lasting backlog were added.
+
 **Wrong guess.** Ignoring timeouts alone left 5 sockets on BBR, probably because a split of 0.5 s ends before the first timeout, and its repair looks like a burst of losses.
 
 **Tests.** Those two cases, `loss`, and `LossDetectorTest`.
