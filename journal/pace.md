@@ -19,6 +19,12 @@ A leader's interval followed its own queue delay, but only up to half as much ag
 A probe does no work, and the first samples are themselves late, so they set too high a baseline. Answers now carry the queue delay.
 With it, 40 cold *real* replicas on four cores showed queue delays of 35 to 45 ms, and a pace of 400 to 1,500 ms that fell below 200 ms once they were warm.
 
+**Wrong guess: a slow replica may follow its own round trips.** A saturated leader of 28 slow members saw all of them grow. Its pace went to 616 ms while its validators' stayed near 20, so it proposed 2 MB at once and was deposed.
+Answers now carry each replica's own figure, and the pace is the median of those. That costs about 0.6 s of reaction time. In eight seeds of `overload_5x`, lanes deposed 9 correct leaders instead of 13. The real figures above predate this change.
+
+Another of those leaders had a demand, but waited 0.3 s more for room in its vote window, and missed the inclusion deadline. A demand now passes a full vote window. That fixed its seed, but the eight seeds then deposed 12, so it is no general gain.
+**Bug 530 stays open:** half of the seeds still depose a leader, for a late commit or for tier 2's inclusion deadline. The median machine is not saturated there, so the pace stays below 50 ms.
+
 **A queue raises the pace, so no window may follow the pace in proportion.** We made that mistake twice.
 
 | Tried | Result |
@@ -29,6 +35,9 @@ With it, 40 cold *real* replicas on four cores showed queue delays of 35 to 45 m
 
 In that overload, seeds 3 to 6 now have a fair p99 of 1,154 to 1,463 ms. [Earlier builds](bugs/bug-530-overload-margins.md) had 1,347 to 1,843 ms for such seeds.
 When the round trips of 28 members triple, p99 settles at 0.95 s.
+
+Forty cold *real* replicas in ten lanes on four cores got a step to 500/s. The p99 of the first 10 s was 18.8 and 9.2 s under 0.5.0, 14.5 s with spare lanes and the pace in the lanes' limits alone, and 6.0 s once the engine's limits followed it too.
+All ended between 2.4 and 3.0 s, and each run deposed 7 to 11 leaders. The spread of the release's two runs is as large as the gain, so this is a lead. The packed lab keeps its configured intervals and its other special cases.
 
 **Deleted:** the rule that lowered the vote rate after a late commit, and the growth of the order window during a stall. No test and no figure of that overload needed them.
 **Kept after a trial:** large batches in an overload. With them deleted too, the goodput of four seeds fell from 17, 15, 16 and 17 MB/s to 16, 14, 16 and 17.
@@ -73,5 +82,20 @@ We traced each leader's windows and each entry replica's streams. With idle mach
 
 **Wrong guess: larger windows drain faster.** Where the hardware is the limit, they only move the queue from the clients into the relays, which then fetch what is already on its way.
 
-**Open.** At 48 MB/s the simulator's default machine carries about 110 MB/s, so the 480 MB of a split need over 4 s after a first second without receipts. A move of a stream pauses it for one order delay, which is over a second in a drain.
+### Real processes
+
+A quiet guest with 32 vCPUs of AMD EPYC and the continental network, in three alternating runs. `fbca64c7` also has the new relay, voting path and leader change, so no gain here is of one change.
+
+| Case | 0.5.0 | `fbca64c7` |
+|---|---|---|
+| 28 members at 10,000/s: the longest wait after a split of 10 s, in s | 3.2, 2.5, 3.5 | 2.4, **2.8**, 2.2 |
+| One client sends 150,000/s to 8 members: p99 in ms | 523, 710, 513 | 485, 412, 407 |
+
+Everything was saved, and the histories of the splits passed their check. One run misses the target of 2.5 s. The SDK needed no change for 150,000/s, so it was probably not the limit of the earlier run on 300 machines.
+
+### Open
+
+72 members in 12 lanes needed 9.8 s at 48 MB/s before the last three changes, and were not run again. With machines of twice that capacity and links of 2 Gbit/s, 160 MB/s had a p99 of 1.2 to 1.7 s. Neither was run with 300 members.
+
+At 48 MB/s the simulator's default machine carries about 110 MB/s, so the 480 MB of a split need over 4 s after a first second without receipts. A move of a stream pauses it for one order delay, which is over a second in a drain.
 Credit could follow the member's unordered batches instead of grants, which would save a round trip and about 90 lines. That was not built.
