@@ -64,6 +64,7 @@ The release's runs were on another such machine, and did not alternate with thes
 | A keepalive to every validator in each interval, and a fixed age limit | Goodput in an overload of 100 members fell from 16 MB/s to between 10 and 14. Saturated leaders' keepalives were 200 to 350 ms old, so they were deposed. Busy leaders now send half as many, and a validator's own lag widens its limit |
 | Keeping a timeout vote for two timeouts | Two late commits 0.7 s apart added up to a quorum |
 | Assembling the certificate in every poll | The message fuzzer never ended. We infer that a corrupted committee had certified the last possible round, which cannot end, so each poll asked for another. The votes are now used once |
+| A candidate that sees no fault itself assembles no quorum, except for a transfer | Tried on six seeds of an overload of slow machines. One of the two seeds that a test pins kept its lane leaders, but three seeds still lost some. Not kept. In one trace a leader committed no block for four timeouts, installed a snapshot 26 blocks ahead, and so had to resign |
 | A majority with hubs | Rejected on paper. 99 liars need 52 correct validators, and lying hubs serve 67 |
 | A majority with any certificate of the round, which is not stored | Rejected on paper. After a power cut, those who had entered the next round could not prove it to the rest, and neither side would have a quorum. The commit is stored with the timeout votes |
 | **Keeping the leaders through a split** | Slower. See below |

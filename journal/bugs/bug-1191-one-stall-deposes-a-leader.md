@@ -1,6 +1,6 @@
 # Bug 1191: one stall or one large instruction deposes a correct leader
 
-**Found by** a review of the tests that `74a7b979` deleted with the old timers. **Open for large instructions;** the last section closes the two cases of a stall. Nothing is lost. All figures are simulated.
+**Found by** a review of the tests that `74a7b979` deleted with the old timers. **Open,** but a stalled leader is now replaced on purpose; see the last section. Nothing is lost. All figures are simulated.
 
 | Symptom | Cause | Expected failure |
 |---|---|---|
@@ -35,4 +35,4 @@ The table has the worst latency in ms, with seven members and 50 instructions/s.
 | 420 | 561 | 623 | 690 | 711 |
 | 630 | 631 | 835 | 733 | 924 |
 
-A needless change costs 70 ms at most, the bug's 420 ms are about even, and longer stalls gain. `LeaderStallTest.replacingAStalledLeaderCostsHardlyMoreThanWaiting` replaces the three expected failures about stalls.
+A needless change costs 70 ms at most, the bug's 420 ms are about even, and longer stalls gain. `LeaderStallTest.replacingAStalledLeaderCostsHardlyMoreThanWaiting` replaces the two expected failures of that class. The other two remain.

@@ -5,9 +5,11 @@ import static org.zinnia.tierlog.consensus.ValidatorFixture.TIMEOUT_MS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.zinnia.tierlog.protocol.cluster.SigningCluster;
 
 class ViewTimerTest {
@@ -72,6 +74,18 @@ class ViewTimerTest {
     assertThat(expiresWithin(TIMEOUT_MS - 1)).isFalse();
     timer.onProgress(1);
     assertThat(measureTimeUntilExpiryMs()).isEqualTo(TIMEOUT_MS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Bug 1191: the first commit that is a timeout late deposes a leader",
+      withExceptions = AssertionError.class)
+  void oneStallOfAFullPipelineIsTolerated() {
+    IntStream.rangeClosed(1, EngineConfig.PIPELINE_DEPTH).forEach(timer::onVote);
+    for (int height = 1; height <= EngineConfig.PIPELINE_DEPTH; height++) {
+      assertThat(expiresWithin(TIMEOUT_MS - 1)).as("height %d", height).isFalse();
+      timer.onProgress(height);
+    }
   }
 
   @Test
