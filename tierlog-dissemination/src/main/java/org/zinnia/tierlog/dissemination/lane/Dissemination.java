@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -28,6 +29,15 @@ import org.zinnia.tierlog.protocol.log.VerifiedBundle;
  * {@link Lane}, by relay or else by fetching.
  */
 public final class Dissemination {
+  /** A neighbour may always subscribe to this many lanes, beside the planned ones. */
+  private static final int LANES_PER_NEIGHBOR = 3;
+
+  /**
+   * It gets more while all neighbours together have fewer than this, since its other neighbours may
+   * be down. That bounds the upload to liars.
+   */
+  private static final int MAX_SHARED_SUBSCRIPTIONS = 12;
+
   private final int self;
   private final LaneEnvironment environment;
   private final Gossip gossip;
@@ -130,25 +140,22 @@ public final class Dissemination {
     Relay relay = getRuntime(subscription.engine()).getRelay();
     if (relay.isPlannedReceiver(sender)
         || (gossip.isNeighbor(sender)
-            && countOtherLanes(sender, relay) < peers.getMaxLanesPerNeighbor())) {
+            && hasRoomFor(sender, relay))) {
       relay.addSubscriber(sender, subscription);
     } else if (gossip.isNeighbor(sender)) {
       relay.refuseSubscriber(sender);
     }
   }
 
-  private long countOtherLanes(int neighbor, Relay relay) {
-    return runtimes.stream()
-        .map(LaneRuntime::getRelay)
-        .filter(
-            other ->
-                !other.equals(relay)
-                    && other.isSubscribed(neighbor)
-                    && !other.isPlannedReceiver(neighbor))
-        .count();
+  private boolean hasRoomFor(int neighbor, Relay relay) {
+    List<Integer> subscribers =
+        runtimes.stream().flatMap(runtime -> runtime.getRelay().listUnplannedSubscribers().stream()).toList();
+    return relay.isSubscribed(neighbor)
+        || subscribers.size() < MAX_SHARED_SUBSCRIPTIONS
+        || Collections.frequency(subscribers, neighbor) < LANES_PER_NEIGHBOR;
   }
 
-  private LaneRuntime getRuntime(EngineId lane) {
+private LaneRuntime getRuntime(EngineId lane) {
     return runtimes.get(lane.lane());
   }
 }

@@ -78,9 +78,6 @@ public final class ParentSelector {
   private int parent;
   private boolean isPaused;
 
-  /** Whether the parent counts this subscription against a neighbour's share of the lanes. */
-  private boolean isLaneShareUsed;
-
   /** The highest rank that a push has had. A gap below it is fetched. */
   private Rank pushedRank;
 
@@ -278,7 +275,7 @@ public final class ParentSelector {
     Offer best =
         offersByPeer.values().stream()
             .map(Offers::oldest)
-            .filter(this::isCandidate)
+            .filter(offer -> offer.peer() != parent)
             .min(
                 Comparator.comparingLong(this::computePenaltyMs)
                     .thenComparingInt(offer -> peers.getSubscriberCount(offer.peer())))
@@ -292,7 +289,7 @@ public final class ParentSelector {
   private @Nullable Offer findOverdueOffer() {
     for (Offers offers : offersByPeer.values()) {
       Offer offer = offers.oldest();
-      if (!isCandidate(offer)) {
+      if (offer.peer() == parent) {
         continue;
       }
 
@@ -311,11 +308,6 @@ public final class ParentSelector {
       }
     }
     return null;
-  }
-
-  private boolean isCandidate(Offer offer) {
-    int peer = offer.peer();
-    return peer != parent && (peer == plannedParent || peers.hasLaneLeft(peer));
   }
 
   /** Returns how much later an offer counts, so that a better peer has time to make one. */
@@ -388,7 +380,7 @@ public final class ParentSelector {
 
   private void changeParent(int member) {
     if (parent != RelayPlan.NONE) {
-      peers.addSubscriptions(parent, isLaneShareUsed ? -1 : 0);
+      
       sendCancellation(parent);
       formerParents.addLast(parent);
       if (formerParents.size() > MAX_FORMER_PARENTS) {
@@ -397,14 +389,9 @@ public final class ParentSelector {
     }
     parent = member;
     subscribedMs = clock.getNowMs();
-    isLaneShareUsed =
-        member != plannedParent
-            && member != RelayPlan.NONE
-            && !(committee.contains(member) && committee.contains(outbox.getSelf()));
-    peers.addSubscriptions(member, isLaneShareUsed ? 1 : 0);
-  }
+    }
 
-  /** The wait doubles with each try, since a liar may serve just long enough to be chosen. */
+/** The wait doubles with each try, since a liar may serve just long enough to be chosen. */
   private void postponeReturn() {
     long waitMs = (long) RETURN_TIMEOUTS * epoch.getTiming().laneTimeoutMs();
     boolean hasServedLong = clock.getNowMs() - returnMs > waitMs << MAX_BACKOFF_EXPONENT;

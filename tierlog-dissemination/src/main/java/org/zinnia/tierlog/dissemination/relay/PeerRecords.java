@@ -17,10 +17,6 @@ public final class PeerRecords {
   /** Each further failure doubles the time for which a peer is avoided, this many times at most. */
   private static final int MAX_BACKOFF_EXPONENT = 5;
 
-  /** A neighbour serves this fraction of the lanes at most, which bounds its upload to liars. */
-  private static final int LANE_SHARE_DIVISOR = 3;
-
-  private static final int MAX_LANES_PER_NEIGHBOR = 4;
   private static final int MAX_SAMPLE_COUNT = 3;
 
   /** A parent's queue may hold this many batches like the one that a new parent would send. */
@@ -48,7 +44,7 @@ public final class PeerRecords {
 
   private static final class Peer {
     int subscriberCount;
-    int subscribedLaneCount;
+    
 
     int failureCount;
     long avoidedUntilMs;
@@ -62,13 +58,7 @@ public final class PeerRecords {
     this.ownRegion = epoch.getValidators().contains(self) ? epoch.getMember(self).region() : null;
   }
 
-  /**
-   * Returns in how many lanes a replica may subscribe to one neighbour, beside the planned ones.
-   */
-  public int getMaxLanesPerNeighbor() {
-    return Math.min(MAX_LANES_PER_NEIGHBOR, 1 + epoch.getLaneCount() / LANE_SHARE_DIVISOR);
-  }
-
+  
   /** Must be called in each poll. After a stall of this process, pushes are waiting to be read. */
   public void onPoll() {
     long stallMs = clock.getNowMs() - polledMs;
@@ -160,15 +150,6 @@ public final class PeerRecords {
 
   int getSubscriberCount(int peer) {
     return getPeer(peer).subscriberCount;
-  }
-
-  boolean hasLaneLeft(int peer) {
-    return getPeer(peer).subscribedLaneCount < getMaxLanesPerNeighbor();
-  }
-
-  /** Reports that this replica has begun or ended subscriptions that the plan does not have. */
-  void addSubscriptions(int peer, int laneCount) {
-    getPeer(peer).subscribedLaneCount += laneCount;
   }
 
   private long getMemoryMs() {

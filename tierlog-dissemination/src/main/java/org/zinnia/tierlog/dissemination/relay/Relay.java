@@ -87,7 +87,11 @@ public final class Relay {
     return subscribers.containsKey(member);
   }
 
-  /** Returns the number of subscribers, or 0 if the lane is idle. */
+  public List<Integer> listUnplannedSubscribers() {
+ return subscribers.keySet().stream().filter(member -> !isPlannedReceiver(member)).toList();
+}
+
+/** Returns the number of subscribers, or 0 if the lane is idle. */
   public int countBusySubscribers() {
     return clock.getNowMs() - lastPushMs < epoch.getTiming().laneTimeoutMs()
         ? subscribers.size()

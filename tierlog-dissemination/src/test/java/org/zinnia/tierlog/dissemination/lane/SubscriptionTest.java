@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.dissemination.lane;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -46,28 +47,26 @@ class SubscriptionTest {
   }
 
   @Test
-  void aNeighborGetsOnlyItsShareOfTheLanesAndAStrangerNone() {
+  void neighborsTogetherGetABoundedNumberOfLanesAndAStrangerNone() {
     int stranger =
         IntStream.range(1, 24)
             .filter(member -> !Gossip.listNeighbors(relay.epoch, 0).contains(member))
             .findFirst()
             .orElseThrow();
-    for (Lane lane : relay.shell.lanes) {
-      if (!lane.getCommittee().contains(0)) {
-        subscribe(neighbor, lane.getCommittee().getEngine());
-        subscribe(stranger, lane.getCommittee().getEngine());
-        relay.pushBatch(
-            RelayPlan.createFirst(relay.epoch, lane.getCommittee()).getRelayParent(0),
-            relay.shell.cluster.createBatch(
-                lane.getIndex(), lane.getChain().getRoot(), BatchBody.EMPTY.getBatch()));
-      }
+    List<Integer> neighbors = List.copyOf(Gossip.listNeighbors(relay.epoch, 0)).subList(0, 4);
+    List<Lane> lanes = relay.shell.lanes.stream().filter(lane -> !lane.getCommittee().contains(0)).toList();
+    for (int member : Stream.concat(Stream.of(stranger), neighbors.stream()).toList()) {
+      lanes.forEach(lane -> subscribe(member, lane.getCommittee().getEngine()));
     }
 
-    assertThat(relay.takeRecipients(BatchDelivery.class))
-        .containsExactly(neighbor, neighbor, neighbor);
+    // The first two get all five lanes, and the others the three that are theirs in any case.
+    assertThat(relay.takeRecipients(RelayRefusal.class))
+        .containsExactly(neighbors.get(2), neighbors.get(2), neighbors.get(3), neighbors.get(3));
+    relay.pushBatch(relay.plannedParent, first);
+    assertThat(relay.takeRecipients(BatchDelivery.class)).contains(neighbors.getFirst()).doesNotContain(stranger);
   }
 
-  @Test
+@Test
   void eachNeighborIsOfferedABatchOnceAndAnIdleLaneCostsNoMessage() {
     relay.pushBatch(relay.plannedParent, first);
     relay.runFor(5000);
