@@ -139,8 +139,7 @@ public final class Dissemination {
   private void onSubscription(int sender, RelaySubscription subscription) {
     Relay relay = getRuntime(subscription.engine()).getRelay();
     if (relay.isPlannedReceiver(sender)
-        || (gossip.isNeighbor(sender)
-            && hasRoomFor(sender, relay))) {
+        || (gossip.isNeighbor(sender) && hasRoomFor(sender, relay))) {
       relay.addSubscriber(sender, subscription);
     } else if (gossip.isNeighbor(sender)) {
       relay.refuseSubscriber(sender);
@@ -149,13 +148,15 @@ public final class Dissemination {
 
   private boolean hasRoomFor(int neighbor, Relay relay) {
     List<Integer> subscribers =
-        runtimes.stream().flatMap(runtime -> runtime.getRelay().listUnplannedSubscribers().stream()).toList();
+        runtimes.stream()
+            .flatMap(runtime -> runtime.getRelay().listUnplannedSubscribers().stream())
+            .toList();
     return relay.isSubscribed(neighbor)
         || subscribers.size() < MAX_SHARED_SUBSCRIPTIONS
         || Collections.frequency(subscribers, neighbor) < LANES_PER_NEIGHBOR;
   }
 
-private LaneRuntime getRuntime(EngineId lane) {
+  private LaneRuntime getRuntime(EngineId lane) {
     return runtimes.get(lane.lane());
   }
 }

@@ -139,7 +139,8 @@ final class LaneRepair {
   /** Reports a valid push, before it is stored. */
   void onPushedBatch(ProposalRef batch, boolean isNew) {
     chunkDeadlineMs = 0;
-    if (batch.equals(timedBatch)) {
+    // After a change of parent, the lag would be that of the repair.
+    if (batch.equals(timedBatch) && parents.getSubscribedMs() < timedHeaderMs) {
       bodyLagMs = Math.min(clock.getNowMs() - timedHeaderMs, timing.laneTimeoutMs());
       timedBatch = null;
     }

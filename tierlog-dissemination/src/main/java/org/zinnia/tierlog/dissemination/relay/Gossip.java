@@ -1,7 +1,5 @@
 package org.zinnia.tierlog.dissemination.relay;
 
-import java.util.stream.Collectors;
-import java.util.function.IntPredicate;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,7 +9,9 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.consensus.Deadline;
 import org.zinnia.tierlog.consensus.StepClock;
@@ -32,9 +32,9 @@ public final class Gossip {
   private static final List<Integer> REGIONAL_OFFSETS = List.of(1, 3, 8, 21);
 
   /** A member of such a region has four more neighbours, or a third could include all of them. */
- private static final int MAX_SMALL_REGION_SIZE = 5;
+  private static final int MAX_SMALL_REGION_SIZE = 5;
 
-private static final int MIN_INTERVAL_MS = 16;
+  private static final int MIN_INTERVAL_MS = 16;
   private static final int INTERVALS_PER_BATCH = 5;
 
   private final StepClock clock;
@@ -76,11 +76,19 @@ private static final int MIN_INTERVAL_MS = 16;
     Set<Integer> neighbors = new LinkedHashSet<>();
     addRingNeighbors(neighbors, regionalRing, self, REGIONAL_OFFSETS);
     addRingNeighbors(neighbors, ring, self, List.of(1, ring.size() * 2 / 5));
-    Map<String, Long> regionSizes = ring.stream().collect(Collectors.groupingBy(member -> epoch.getMember(member).region(), Collectors.counting()));
-    IntPredicate isInSmallRegion = member -> regionSizes.getOrDefault(epoch.getMember(member).region(), 0L) <= MAX_SMALL_REGION_SIZE;
+    Map<String, Long> regionSizes =
+        ring.stream()
+            .collect(
+                Collectors.groupingBy(
+                    member -> epoch.getMember(member).region(), Collectors.counting()));
+    IntPredicate isInSmallRegion =
+        member ->
+            regionSizes.getOrDefault(epoch.getMember(member).region(), 0L) <= MAX_SMALL_REGION_SIZE;
     Set<Integer> spares = new LinkedHashSet<>();
     addRingNeighbors(spares, ring, self, List.of(ring.size() / 6, ring.size() / 4));
-    spares.stream().filter(spare -> isInSmallRegion.test(self) || isInSmallRegion.test(spare)).forEach(neighbors::add);
+    spares.stream()
+        .filter(spare -> isInSmallRegion.test(self) || isInSmallRegion.test(spare))
+        .forEach(neighbors::add);
     neighbors.remove(self);
     return neighbors;
   }

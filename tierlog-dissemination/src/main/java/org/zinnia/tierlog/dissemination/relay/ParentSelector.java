@@ -143,6 +143,10 @@ public final class ParentSelector {
     return Math.max(pushedMs, subscribedMs);
   }
 
+  public long getSubscribedMs() {
+    return subscribedMs;
+  }
+
   public boolean isPaused() {
     return isPaused;
   }
@@ -380,7 +384,7 @@ public final class ParentSelector {
 
   private void changeParent(int member) {
     if (parent != RelayPlan.NONE) {
-      
+
       sendCancellation(parent);
       formerParents.addLast(parent);
       if (formerParents.size() > MAX_FORMER_PARENTS) {
@@ -389,9 +393,9 @@ public final class ParentSelector {
     }
     parent = member;
     subscribedMs = clock.getNowMs();
-    }
+  }
 
-/** The wait doubles with each try, since a liar may serve just long enough to be chosen. */
+  /** The wait doubles with each try, since a liar may serve just long enough to be chosen. */
   private void postponeReturn() {
     long waitMs = (long) RETURN_TIMEOUTS * epoch.getTiming().laneTimeoutMs();
     boolean hasServedLong = clock.getNowMs() - returnMs > waitMs << MAX_BACKOFF_EXPONENT;

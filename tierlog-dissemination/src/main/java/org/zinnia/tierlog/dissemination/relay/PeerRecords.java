@@ -44,7 +44,6 @@ public final class PeerRecords {
 
   private static final class Peer {
     int subscriberCount;
-    
 
     int failureCount;
     long avoidedUntilMs;
@@ -58,7 +57,6 @@ public final class PeerRecords {
     this.ownRegion = epoch.getValidators().contains(self) ? epoch.getMember(self).region() : null;
   }
 
-  
   /** Must be called in each poll. After a stall of this process, pushes are waiting to be read. */
   public void onPoll() {
     long stallMs = clock.getNowMs() - polledMs;

@@ -88,10 +88,10 @@ public final class Relay {
   }
 
   public List<Integer> listUnplannedSubscribers() {
- return subscribers.keySet().stream().filter(member -> !isPlannedReceiver(member)).toList();
-}
+    return subscribers.keySet().stream().filter(member -> !isPlannedReceiver(member)).toList();
+  }
 
-/** Returns the number of subscribers, or 0 if the lane is idle. */
+  /** Returns the number of subscribers, or 0 if the lane is idle. */
   public int countBusySubscribers() {
     return clock.getNowMs() - lastPushMs < epoch.getTiming().laneTimeoutMs()
         ? subscribers.size()

@@ -1,11 +1,11 @@
 package org.zinnia.tierlog.dissemination.lane;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,14 +16,12 @@ import org.zinnia.tierlog.core.message.DisseminationMessage.RelayCancellation;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelayRefusal;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
 import org.zinnia.tierlog.dissemination.relay.Gossip;
-import org.zinnia.tierlog.dissemination.relay.RelayPlan;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.log.Batch;
-import org.zinnia.tierlog.protocol.log.BatchBody;
 import org.zinnia.tierlog.protocol.log.LaneTip;
 import org.zinnia.tierlog.protocol.log.Proposal;
 import org.zinnia.tierlog.protocol.log.StreamId;
@@ -54,7 +52,8 @@ class SubscriptionTest {
             .findFirst()
             .orElseThrow();
     List<Integer> neighbors = List.copyOf(Gossip.listNeighbors(relay.epoch, 0)).subList(0, 4);
-    List<Lane> lanes = relay.shell.lanes.stream().filter(lane -> !lane.getCommittee().contains(0)).toList();
+    List<Lane> lanes =
+        relay.shell.lanes.stream().filter(lane -> !lane.getCommittee().contains(0)).toList();
     for (int member : Stream.concat(Stream.of(stranger), neighbors.stream()).toList()) {
       lanes.forEach(lane -> subscribe(member, lane.getCommittee().getEngine()));
     }
@@ -63,10 +62,12 @@ class SubscriptionTest {
     assertThat(relay.takeRecipients(RelayRefusal.class))
         .containsExactly(neighbors.get(2), neighbors.get(2), neighbors.get(3), neighbors.get(3));
     relay.pushBatch(relay.plannedParent, first);
-    assertThat(relay.takeRecipients(BatchDelivery.class)).contains(neighbors.getFirst()).doesNotContain(stranger);
+    assertThat(relay.takeRecipients(BatchDelivery.class))
+        .contains(neighbors.getFirst())
+        .doesNotContain(stranger);
   }
 
-@Test
+  @Test
   void eachNeighborIsOfferedABatchOnceAndAnIdleLaneCostsNoMessage() {
     relay.pushBatch(relay.plannedParent, first);
     relay.runFor(5000);
