@@ -55,7 +55,7 @@ public final class Dissemination {
     this.environment = environment;
     this.gossip = new Gossip(clock, outbox, environment.epoch());
     this.peers = new PeerRecords(clock, environment.epoch(), self, environment.isOverloaded());
-    UploadLimiter upload = new UploadLimiter(clock, environment.epoch().getTiming());
+    UploadLimiter upload = new UploadLimiter(clock, environment.epoch().getTiming(), peers);
     this.runtimes =
         environment.lanes().stream()
             .map(

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.core.message.DisseminationMessage;
@@ -35,6 +36,7 @@ public final class Lane {
   private final List<Consumer<LaneTip>> orderListeners = new ArrayList<>();
   private IntConsumer forgerListener = _ -> {};
   private IntConsumer leaderListener = _ -> {};
+  private LongSupplier relayQueueMs = () -> 0;
   private LaneEvidence.@Nullable LostQuorum lostQuorum;
 
   /** The highest held batch that some certificate, possibly unverified, commits. */
@@ -279,6 +281,15 @@ public final class Lane {
   /** Has {@code listener} see each member that has itself sent an invalid certificate. */
   void setForgerListener(IntConsumer listener) {
     forgerListener = listener;
+  }
+
+  /** Returns by how much congested links delay this replica's batches: 0 to a lane timeout. */
+  public long getRelayQueueMs() {
+    return relayQueueMs.getAsLong();
+  }
+
+  void setRelayQueueSupplier(LongSupplier queueMs) {
+    relayQueueMs = queueMs;
   }
 
   void setLeaderListener(IntConsumer listener) {

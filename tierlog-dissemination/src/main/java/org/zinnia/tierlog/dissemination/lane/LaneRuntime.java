@@ -124,6 +124,7 @@ final class LaneRuntime {
         new LaneRepair(clock, outbox, random, store, epoch, lane, orphans, assembler, parents);
     this.pushPause = new PushPause(clock, epoch.getTiming().laneTimeoutMs());
     lane.addOrderListener(this::onOrdered);
+    lane.setRelayQueueSupplier(peers::computeQueueMs);
     lane.setLeaderListener(parents::setLeader);
     lane.setForgerListener(
         member -> environment.lanes().forEach(other -> other.rejectSender(member)));

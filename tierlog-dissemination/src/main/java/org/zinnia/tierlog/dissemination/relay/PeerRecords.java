@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.cluster.Epoch;
+import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /** What all lanes of an epoch have learned about the peers that push or offer batches. */
 public final class PeerRecords {
@@ -126,6 +127,13 @@ public final class PeerRecords {
     Peer record = getPeer(peer);
     record.avoidedUntilMs =
         clock.getNowMs() + (getMemoryMs() << Math.min(record.failureCount++, MAX_BACKOFF_EXPONENT));
+  }
+
+  /** Returns the measured congestion beyond a round trip. A leader's report has no part in it. */
+  public long computeQueueMs() {
+    Timing timing = epoch.getTiming();
+    return Math.clamp(
+        SERVICE_FACTOR * computeServiceMs() - timing.roundTripMs(), 0, timing.laneTimeoutMs());
   }
 
   boolean isOverloaded() {

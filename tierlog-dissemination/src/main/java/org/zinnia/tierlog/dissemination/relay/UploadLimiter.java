@@ -5,16 +5,20 @@ import org.zinnia.tierlog.consensus.StepClock;
 import org.zinnia.tierlog.protocol.cluster.Timing;
 
 /**
- * Sheds subscribers while this replica is short of CPU and uploads more than its share. Receivers
- * wait long for a parent in a backlog, whereas a refusal moves them at once, and sends no batch
- * twice.
+ * Sheds subscribers while this replica is short of CPU, or links are congested, and it uploads more
+ * than its share. Receivers wait long for a parent in a backlog, whereas a refusal moves them at
+ * once, and sends no batch twice.
  */
 public final class UploadLimiter {
   /** Below this upload, copies are not what keeps a replica busy. */
   private static final int MIN_BYTES_PER_MS = 2000;
 
+  /** Congested links carry few batches in a round trip, so their period is longer. */
+  private static final int CONGESTED_PERIOD_ROUND_TRIPS = 4;
+
   private final StepClock clock;
   private final Timing timing;
+  private final PeerRecords peers;
 
   // Of the current period, which lasts a round trip or more.
   private long periodStartMs;
@@ -25,7 +29,8 @@ public final class UploadLimiter {
 
   private long saturatedUntilMs;
 
-  public UploadLimiter(StepClock clock, Timing timing) {
+  public UploadLimiter(StepClock clock, Timing timing, PeerRecords peers) {
+    this.peers = peers;
     this.clock = clock;
     this.timing = timing;
   }
@@ -44,12 +49,16 @@ public final class UploadLimiter {
       busiestRelay = relay;
     }
     long periodMs = clock.getNowMs() - periodStartMs;
-    if (periodMs < timing.roundTripMs()) {
+    boolean isCongested = peers.computeQueueMs() > 0;
+    if (periodMs < timing.roundTripMs() * (isCongested ? CONGESTED_PERIOD_ROUND_TRIPS : 1L)) {
       return;
     }
-    if (busiestRelay != null
-        && clock.getQueueDelayUs() > StepClock.BUSY_QUEUE_DELAY_US
-        && sentBytes > Math.max(receivedBytes * 5 / 4, MIN_BYTES_PER_MS * periodMs)) {
+    boolean isAboveShare =
+        isCongested
+            ? sentBytes > receivedBytes * 2
+            : clock.getQueueDelayUs() > StepClock.BUSY_QUEUE_DELAY_US
+                && sentBytes > Math.max(receivedBytes * 5 / 4, MIN_BYTES_PER_MS * periodMs);
+    if (busiestRelay != null && isAboveShare) {
       saturatedUntilMs = clock.getNowMs() + 2L * timing.laneTimeoutMs();
       busiestRelay.shedSubscriber();
     }

@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.zinnia.tierlog.consensus.message.ViewCertificate;
+import org.zinnia.tierlog.consensus.message.ViewStatement;
 import org.zinnia.tierlog.core.message.BatchOffer;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchDelivery;
 import org.zinnia.tierlog.core.message.DisseminationMessage.BatchRequest;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelayCancellation;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelayRefusal;
 import org.zinnia.tierlog.core.message.DisseminationMessage.RelaySubscription;
+import org.zinnia.tierlog.core.message.DisseminationMessage.ViewNotice;
 import org.zinnia.tierlog.protocol.agreement.ProposalRef;
+import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.Rank;
 import org.zinnia.tierlog.protocol.agreement.View;
+import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 import org.zinnia.tierlog.protocol.crypto.Signer;
 import org.zinnia.tierlog.protocol.log.Proposal;
 
@@ -98,6 +104,24 @@ class ParentChoiceTest {
         new BatchDelivery(first, null, false, Bytes.EMPTY).withSignature(relay.epoch, forger));
 
     assertThat(relay.lane.getChain().holds(first.getRef())).isFalse();
+  }
+
+  @Test
+  void aForgedProofOfAViewIsNotFollowed() {
+    View view = new View(1, 0);
+    int claimant = relay.lane.getCommittee().getLeader(view);
+    VoteStatement vote = new VoteStatement(relay.engine, view, first.getRef(), null);
+    QuorumCertificate justify = new QuorumCertificate(vote, AggregateSignature.NONE);
+
+    relay.deliverMessage(
+        claimant,
+        new ViewNotice(
+            new ViewCertificate(new ViewStatement(view, vote), AggregateSignature.NONE)));
+    relay.pushBatch(
+        relay.plannedParent,
+        new Proposal(view, first.getRef(), justify, List.of(), first.getPayload()));
+
+    assertThat(relay.lane.getView()).isEqualTo(View.FIRST);
   }
 
   @Test

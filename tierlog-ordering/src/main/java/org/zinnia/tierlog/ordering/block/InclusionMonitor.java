@@ -163,7 +163,8 @@ final class InclusionMonitor {
       }
       outbox.send(leader, new DisseminationMessage.LaneCommit(newest));
     }
-    return isOverdue(sinceMs);
+    // Where batches queue on their way to this replica, they also do on their way to the leader.
+    return isOverdue(sinceMs + lane.getRelayQueueMs());
   }
 
   /**
