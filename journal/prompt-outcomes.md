@@ -15,6 +15,9 @@
 A state "adds outcomes" if its log size has grown. The application's digest is no measure: one that stored the time would keep the log from ever idling.
 The interval is a rule of execution, since a voter must have the digest that a leader names. It therefore changes only in protocol version 6.
 
+**Result.** Among those 28 members the gap fell to 229 ms at 10,000/s and 238 ms at two a second, in one run each. The second figure showed that the immediate status was never sent:
+it waited while any block was uncommitted, and the last one always is. With that fixed, four members on one busy machine had a gap of 92 ms at two a second. The 28 were not measured again.
+
 **Cost.** At 120,000/s in blocks of 6,000 and a million accounts, `bench ingest` spent 0.03 core on digests. A lone instruction takes four blocks instead of two.
 
 ## Why 100 ms is missed

@@ -29,11 +29,43 @@ New is that a stored block may have an invalid lane certificate. So a descendant
 | Replies with votes, checks beside the sync | 380 | 528 | 656 | 652, 1,471 |
 | Also commit votes | 377 | 505 | 772 | 646, 1,431 |
 
+On real processes the gain is **not shown**. `benchmarks/fault-latency normal` ran 28 members at 10,000/s on a 32-core machine, twice for each design, in this order. Its host was busy during the first three runs.
+The fourth had been warm for 45 s longer.
+
+| Design | p50, ms | p99 | Ordering, mean | Cores | The guest's wait for the host, s |
+|---|---|---|---|---|---|
+| Before | 372 | 517 | 192 | 0.80 | 40 |
+| As built | 488 | 720 | 255 | 0.80 | 87 |
+| Before | 413 | 642 | 214 | 0.83 | 6 |
+| As built | 310 | 398 | 162 | 0.56 | 3 |
+| With commit votes | 307; 309 | 392; 448 | 153; 156 | 0.71; 0.74 | 1; 2 |
+
+The cold starts of the second and third runs missed the 5 s of P4. Release 0.5.0 had a p99 of 429 to 470 ms and 0.75 core in three earlier runs.
+
+**A saturated leader sends no reply sets** unless it has hubs or is packed. With them, a simulated overload of 100 slow machines had a goodput of 13 to 15 MB/s in three seeds, against 16 to 17 before. It is now 15 to 17.
+
+## Where the fixed cost is now
+
+A profile of `bench ingest --cores 2 --rate 120000 --bundle-instructions 30`, one run on a busy machine, has these cores: lane certificates 0.13, the protocol thread 0.15, of which 0.07 are BLS, and syncs 0.05, of which 0.02 are the mark.
+Polls take 0.05 core in all, and no part of them stands out. So what remains of a block's cost is mostly pairings, at 0.56 ms for each lane certificate. Only fewer lanes, fewer blocks or another voting rule would halve it.
+
+## Thread priorities: tried and not built
+
+Four replicas and their load generator shared four cores at 20,000/s. A script changed the threads' scheduling every 5 s, in turn, for 16 measured seconds of each setting.
+
+| Setting | p50, ms | Median second's p99 | Worst second's p99 |
+|---|---|---|---|
+| Default | 241 | 326 | 371 |
+| Time slices of 0.3 ms for the protocol, sync and certificate threads | 243 | 324 | 347 |
+| A nice value of 5 for verifiers, execution, reads, the scrub and the compilers | 242 | 319 | 344 |
+
+The differences are within the noise. That does not cover a replica near its capacity, where the protocol thread waited 0.3 s of each second for a core.
+
 ## Commit votes in tier 2: built and rejected
 
 Commit `e4bc991c` lets tier 2 commit like a lane, which deletes the pacer's window and the empty block. Both offline verifiers only compare the committed hash, so by their code they accept such a certificate.
 
-- **It gains little once the checks are out of the series.** The second round then saves only a block's sequencing. A timer replaces the window, so blocks are rarer and wait longer.
+- **It gains little once the checks are out of the series.** The second round then saves only a block's sequencing, and 6 to 9 ms in the runs above. A timer replaces the window, so blocks are rarer and wait longer.
 - **Starting from the collectors' certificates does not help the tail.** By the network's delays, an eastern client would gain 23 ms, but an overseas one 2 ms, and p99 is overseas. It doubles the copies of votes, so it was not built.
 - **It multiplies the leader's messages** from three to eight for each member and block. In an overload of 100 slow machines, goodput fell to 7.7 and 10.3 MB/s, where the test requires 14.4.
 - **Recovery relies on the next block.** A follower's base for a plan and the import of an archive assumed that a commit certificate names a later block. About 35 tests failed.
@@ -44,4 +76,5 @@ Commit `e4bc991c` lets tier 2 commit like a lane, which deletes the pacer's wind
 |---|---|
 | `justify` joins the batch of lane certificates if a collector has certified the same statement | It saves half a pairing, 0.012 core. The lock and the recovery report would need a verified copy of it |
 | Voters verify lane certificates before the block arrives | Most arrive with it or later, and batches of one cost twice as much |
+| Two racing hubs in each group | Not tried. It doubles the messages of hubs and of the leader, which is what sank commit votes |
 | Only the second vote waits for the check | An invalid block could be certified, and a view change extends the highest certificate |
