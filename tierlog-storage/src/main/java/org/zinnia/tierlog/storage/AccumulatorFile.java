@@ -149,9 +149,25 @@ final class AccumulatorFile {
 
   /** Writes a leaf that was unknown, and each unknown ancestor whose children are now known. */
   void restoreLeaf(long leafIndex, Hash leaf) {
-    for (int level = 0; ((leafIndex >> level) + 1) << level <= getLeafCount(); level++) {
+    restoreNode(0, leafIndex, leaf);
+  }
+
+  /** Does the same for the peaks of a verified {@code prefix} of the tree. */
+  void restorePeaks(MerkleAccumulator prefix) {
+    long endIndex = 0;
+    for (Hash peak : prefix.peaks()) {
+      long size = Long.highestOneBit(prefix.leafCount() - endIndex);
+      endIndex += size;
+      if (endIndex > base.leafCount()) {
+        restoreNode(Long.numberOfTrailingZeros(size), endIndex - size, peak);
+      }
+    }
+  }
+
+  private void restoreNode(int firstLevel, long leafIndex, Hash hash) {
+    for (int level = firstLevel; ((leafIndex >> level) + 1) << level <= getLeafCount(); level++) {
       long index = leafIndex >> level;
-      Hash node = level == 0 ? leaf : hashChildren(level, index);
+      Hash node = level == firstLevel ? hash : hashChildren(level, index);
       if (node != null && findNode(level, index) == null) {
         file.replaceEntry(getEntryIndex(level, index), node);
       }

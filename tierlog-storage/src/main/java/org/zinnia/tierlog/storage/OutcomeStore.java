@@ -111,6 +111,10 @@ final class OutcomeStore implements OutcomeTransfer {
 
   @Override
   public void writeLeaves(MerkleAccumulator previous, List<OutcomeLeaf> leaves) {
+    SpanOutcomes first = findWritableOutcomes(previous.leafCount());
+    if (first != null) {
+      first.restorePeaks(previous);
+    }
     MerkleAccumulator accumulator = previous;
     for (OutcomeLeaf leaf : leaves) {
       BlockCodes block = leaf.outcomes();

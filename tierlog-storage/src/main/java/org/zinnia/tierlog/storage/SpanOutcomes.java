@@ -404,6 +404,12 @@ final class SpanOutcomes {
     }
   }
 
+  /** Keeps the hashes left of a copied leaf, without which it could not be proven. */
+  synchronized void restorePeaks(MerkleAccumulator previous) {
+    nodes.restorePeaks(previous);
+    isSyncDue = true;
+  }
+
   private long appendFrame(Bytes codes) {
     long offset = dataBytes;
     data.checkSize(offset);

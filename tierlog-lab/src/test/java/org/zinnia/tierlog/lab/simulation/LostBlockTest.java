@@ -250,10 +250,10 @@ class LostBlockTest {
     deleteEverywhere(cluster, List.of("outcomes.data", "outcome-nodes.index"));
     cluster.run.commitBlocks(200);
     cluster.extendHistory();
-    // Replicas store their states at different heights, and so have lost different outcomes.
-    Map<Item, Object> expected = cluster.readItems(cluster.machines.getLast());
+    Map<Item, Object> expected = cluster.readSurvivingItems();
     assertThat(expected)
         .containsKey(new Item(RepairCluster.ItemKind.OUTCOME, cluster.getLogSize() - 1));
+    cluster.checkItems(cluster.machines.getLast(), expected);
 
     cluster.replaceDisk(cluster.machines.getFirst(), cluster.machines.getLast(), expected);
   }
@@ -421,7 +421,7 @@ class LostBlockTest {
     Map<Item, Object> served = cluster.readSurvivingItems();
     assertThat(served)
         .containsKey(new Item(RepairCluster.ItemKind.ENTRY, cluster.getLogSize() - 1));
-    // The gap's last block is not above those roots. An old disk may serve its outcomes from a
+    // Bug 1623: an old disk may serve the outcomes of the gap's last block from a
     // detached record, although its batches are lost.
     CommittedBlock gapEnd = blocks.get((int) source.getLog().getSpans().get(1).baseHeight() - 1);
     for (StoredRun stored : gapEnd.runs()) {
