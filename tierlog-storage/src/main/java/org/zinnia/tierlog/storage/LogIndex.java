@@ -305,12 +305,13 @@ final class LogIndex implements Encodable {
 
   /**
    * Changes nothing unless the record continues a merge: damage or pruning may have removed a span
-   * or its blocks.
+   * or its blocks. A span without a state lacks stream counters, so it must not become the last.
    */
   void applyMerge(LogRecord.MergeEntry merge) {
     SpanIndex lower = getSpanAt(merge.baseHeight());
     SpanIndex upper = getSpanAt(merge.baseHeight() + 1);
     if (lower.equals(upper)
+        || !lower.getBase().hasState()
         || lower.getEndHeight() + 1 != merge.firstHeight()
         || lower.getEndHeight() + merge.blocks().size() > upper.getEndHeight()) {
       return;
