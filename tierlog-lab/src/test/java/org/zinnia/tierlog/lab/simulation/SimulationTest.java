@@ -10,6 +10,7 @@ import org.zinnia.tierlog.lab.liar.Lie;
 import org.zinnia.tierlog.lab.network.NetworkProfile;
 import org.zinnia.tierlog.lab.simulation.cluster.ClusterSpec;
 import org.zinnia.tierlog.lab.simulation.invariant.ProgressResumes;
+import org.zinnia.tierlog.protocol.cluster.ProtocolVersion;
 import org.zinnia.tierlog.server.ServerHooks;
 
 class SimulationTest {
@@ -26,6 +27,16 @@ class SimulationTest {
         .isEmpty();
     assertThat(summary.recoveryMs().count() + summary.slowNetworkRecoveryMs().count())
         .isEqualTo(SAMPLE_SIZE);
+  }
+
+  /** A backup from before the upgrade resumes under that version. */
+  @Test
+  void everyInvariantHoldsUnderThePreviousProtocolVersion() throws InterruptedException {
+    Scenario.Overrides overrides =
+        new Scenario.Overrides(
+            null, null, null, false, false, false, false, ProtocolVersion.LATEST - 1);
+
+    assertThat(new Campaign(overrides, null).runSeeds(1, 50, THREAD_COUNT).failures()).isEmpty();
   }
 
   @Test
