@@ -114,6 +114,24 @@ The trees were those of commit "Document the state of version 6, and add its ben
 **The highest rate is within the release's range, but a small state costs more CPU.** At the highest rate a descent of nine levels replaces one probe of a cache. At 120,000/s most of the difference is the more frequent digests.
 In those runs the release took 49,000 to 66,000/s with 100 million accounts, with pauses of 0.9 to 1.3 s.
 
+## At full size
+
+Commit `cc08303f`, on a 32-core AMD EPYC guest, with 9 GB of native memory for each replica. These runs did not alternate with the release, whose figures are above.
+In the first, all cases ran at once, and the guest waited 2,340 s for its host's CPUs while it used 7,100 s. The other two ran only the two rates of `bench ingest`, side by side.
+
+| Case | Goal | First run | Second and third |
+|---|---|---|---|
+| 100 million accounts, 120,000/s offered | 120,000/s | 71,000/s | 120,000/s, on 2.6 and 2.3 cores |
+| Execution and hashing at that rate, µs | The limit is 2.6 | 7.3 and 6.7 | 5.2 and 5.6; 4.2 and 4.8 |
+| 400,000/s offered | 400,000/s, as an aim | 100,000/s | 222,000/s; 258,000/s, on 2.8 cores |
+| The longest collection | 100 ms | 41 ms | 20 ms; 35 ms |
+| 64 million accounts at 30,000/s, three times: ready after a kill | 15 s | **43, 16 and 24 s** | |
+| After a wiped disk | 45 s | 27, 28 and 30 s | |
+| Four random rows for each instruction, at 60,000 instructions/s | 100 million rows at 60,000/s | 19.3 million instructions were saved in 493 s, or 77 million rows at 156,000/s. The backlog grew throughout. 5.3 GiB at most, and pauses of up to 41 ms | |
+
+The run of random rows reached its time limit before the phase with one row for each instruction, so **100 million rows are shown only by `StateBenchmark`.**
+The time after a kill misses its goal, and was not traced. It includes the fault command, the JVM's start, loading the state on one thread, and replaying up to 1.2 million transfers with every digest.
+
 ## What went wrong
 
 - Creating accounts one by one was three times slower than with pages. `bench ingest` then stopped for good after the replica's 45 s of creation, and does not after a short one. The cause was not traced. The script never sends anything twice.
@@ -124,7 +142,7 @@ In those runs the release took 49,000 to 66,000/s with 100 million accounts, wit
 
 ## What remains
 
-- A transfer on 100 million accounts costs two to three times its limit. Most of the rest is cache misses: each copied branch has three siblings elsewhere, and moves between two cores.
+- A transfer on 100 million accounts costs three to four times its limit. A profile points to cache misses: each copied branch has three siblings elsewhere, and moves between two cores.
 - A jar's block is not overlapped with the previous digest, and only keys of 8 bytes are prefetched.
 - A download is verified again as a whole on the protocol thread, and loaded by one thread. A replica asks for no snapshot when only its execution lags.
 - Replay computes every digest, although a later certified one would cover them.
