@@ -25,6 +25,12 @@ Answers now carry each replica's own figure, and the pace is the median of those
 Another of those leaders had a demand, but waited 0.3 s more for room in its vote window, and missed the inclusion deadline. A demand now passes a full vote window. That fixed its seed, but the eight seeds then deposed 12, so it is no general gain.
 **Bug 530 stays open:** half of the seeds still depose a leader, for a late commit or for tier 2's inclusion deadline. The median machine is not saturated there, so the pace stays below 50 ms.
 
+**A bug of the reset after an outage.** It fired whenever a leader saw no block for two target delays, so also on one that only lagged in an overload. That leader then proposed 1.8 MB at once, and missed a demand. The blocks' timestamps now decide.
+`FlowControlTest.aLaneLeaderThatLagsBehindTierTwoIsNotDeposed` passes with that fix, but its two seeds have flipped with nearly every change of the trace. Two causes remain:
+
+- The vote window's reserve keeps 900 KB in flight on a leader that delivers 300 KB in a horizon. We tried suspending it after a late certificate. That removed the timeout votes of seed 1, but eight seeds still deposed 12 leaders, and it was not kept.
+- A slow leader falls 50 blocks behind, replays from another saturated leader, and waits 4 s for one answer. It then installs a snapshot, and resigns.
+
 **A queue raises the pace, so no window may follow the pace in proportion.** We made that mistake twice.
 
 | Tried | Result |

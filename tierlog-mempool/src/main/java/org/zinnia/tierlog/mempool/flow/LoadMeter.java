@@ -101,6 +101,7 @@ public final class LoadMeter {
   private long congestionEndMs = Long.MIN_VALUE;
   private long overloadEndMs = Long.MIN_VALUE;
   private long backlogEndMs = Long.MIN_VALUE;
+  private int outageCount;
   private long lastBlockMs;
   private long lastTimestampMs;
 
@@ -178,6 +179,7 @@ public final class LoadMeter {
         isCurrent ? Math.max(clock.getNowMs() - lastBlockMs, timestampGapMs / 2) : timestampGapMs;
     if (lastTimestampMs > 0
         && timestampGapMs > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs()) {
+      outageCount++;
       backlogEndMs = clock.getNowMs() + (long) BACKLOG_TARGET_DELAYS * timing.targetDelayMs();
     }
     lastBlockMs = clock.getNowMs();
@@ -217,6 +219,11 @@ public final class LoadMeter {
   /** Returns the epoch's times at the current pace. */
   public Timing getTiming() {
     return clock.applyPace(timing);
+  }
+
+  /** Returns how often the timestamps of the blocks with bundles have shown an outage. */
+  public int getOutageCount() {
+    return outageCount;
   }
 
   /** Returns how many lanes the load needs. The others are idle spares, which take any bundle. */
