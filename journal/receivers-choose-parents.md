@@ -19,6 +19,17 @@ The new design follows Plumtree: push along a tree, announce along a few other l
 | A relay with 100 ms of queue ends subscriptions | A relay that sends more than its share does, if it is short of CPU or its own repairs are slow | The core cannot see its upload queue |
 | Subscriptions move for good | A replica returns to the planned tree | See the overload below |
 
+## Real processes
+
+`benchmarks/fault-latency` on a quiet 32-core machine, with 28 members at 10,000/s, in ms. The build `883be8fe` also has the pace, the shorter voting path and the new leader change, so the gain is not the relay's alone.
+
+| Row | 0.5.0 | `883be8fe` |
+|---|---|---|
+| `busiest/withhold_data`, alternating | 1,551, 1,618, 1,596 | 1,340, 1,214, 1,141 |
+| `third/pause`; 0.5.0 in an earlier series | 1,375, 1,375, 1,520 | 1,123, **1,504**, 1,313 |
+
+The new build ran the lie after the pause, so its JVMs were warmer. A build with the new leader change and the old tree had 1,152 to 1,236 for the pause, so the relay has probably made that row worse.
+
 ## Simulated results
 
 Single runs of `simulate load --members 96 --committees 6 --load-mb-s 24 --capacity-mb-s 220 --warm-up-s 4 --duration-s 6 --recovery-s 3`, seed 1, on a draft without the pace and the new leader change.
