@@ -5,6 +5,7 @@ describe today's. [bugs/](bugs) has the notes on single bugs, by number.
 
 ## Key decisions
 
+- [The redesign of the core for 0.6.0: what stands, and what remains](core-redesign.md)
 - [Committee sizing](committee-sizing.md)
 - [The shape of the agreement engine](engine.md)
 - [One owner for flow control and repair](flow-control.md)
