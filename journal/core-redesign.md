@@ -48,3 +48,15 @@ An independent model reviewer read the diffs of all changed tests. These of its 
   which started 15 ms after that one had ended, and the invariant counts answers when they are sent. Seed 320 was not traced. Fix that before a long campaign.
 - In the setup of `RetentionTest.aFalseClaimOfPrunedBlocks...`, two replicas may copy all later blocks before they adopt the peer's horizon. If that horizon then passes their gap, no quorum lacks the skipped blocks,
   and they stayed incomplete for the rest of the test's 60 s. This showed with the trace of `36a54dc6`.
+
+## The joined build without faults
+
+`benchmarks/fault-latency normal` on a quiet machine of 32 AMD EPYC cores: 28 members in 4 lanes at 10,000/s, on the continental network. The runs alternated, and the host withheld CPU in the release's first.
+
+| | Release 0.5.0 (`4a2921e8`) | `bde7c418` |
+|---|---|---|
+| p99, ms | 604, 434, 487 | 410, 403, 399 |
+| p50, ms | 402, 339, 339 | 314, 309, 309 |
+| A replica's cores | 0.73, 0.76, 0.76 | 0.69, 0.70, 0.71 |
+
+The medians' ratio is 0.83, against a goal of 0.8. A typical second's p99 fell by only 8%, from about 420 to 385 ms.
