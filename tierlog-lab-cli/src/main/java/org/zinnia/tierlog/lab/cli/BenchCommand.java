@@ -99,6 +99,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--fifo", description = "Each member writes one stream, which keeps its order.")
   boolean isFifo;
 
+  @Option(
+      names = "--wait-outcome",
+      description = "After each receipt, also verify the certified outcome.")
+  boolean waitsForOutcomes;
+
   @Option(names = "--faults", paramLabel = "FILE", description = "Apply a JSON fault schedule.")
   @Nullable Path faultsFile;
 
@@ -152,6 +157,7 @@ final class BenchCommand implements Callable<Integer> {
             zipfExponent,
             seed,
             isFifo,
+            waitsForOutcomes,
             faultsFile == null ? FaultSchedule.EMPTY : FaultSchedule.readFile(faultsFile),
             readerCount,
             drainS,
@@ -201,6 +207,9 @@ final class BenchCommand implements Callable<Integer> {
         result.offeredCount() - result.savedCount() + result.unansweredWarmUpCount();
     if (unansweredCount > 0) {
       output.printProgress("tierlog: " + unansweredCount + " instructions got no receipt");
+    }
+    if (unansweredCount == 0 && result.lacksOutcomes()) {
+      output.printProgress("tierlog: some instructions got a receipt, but no outcome");
     }
     if (result.inconsistentRetryCount() > 0) {
       output.printProgress(

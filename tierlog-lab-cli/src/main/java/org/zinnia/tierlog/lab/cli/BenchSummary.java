@@ -12,7 +12,6 @@ final class BenchSummary {
   private BenchSummary() {}
 
   static String formatResult(BenchResult result) {
-    BenchResult.Latency latency = result.latencyMs();
     List<String> lines = new ArrayList<>();
     lines.add(
         formatLine(
@@ -22,14 +21,10 @@ final class BenchSummary {
             result.offeredCount(),
             result.savedPerS()));
     if (result.offeredCount() > 0) {
-      lines.add(
-          formatLine(
-              "latency",
-              "p50 %s, p99 %s, p99.9 %s, max %s",
-              formatMs(latency.p50()),
-              formatMs(latency.p99()),
-              formatMs(latency.p999()),
-              formatMs(latency.max())));
+      lines.add(formatLatency("latency", result.latencyMs()));
+      if (result.outcomeLatencyMs() != null) {
+        lines.add(formatLatency("outcome", result.outcomeLatencyMs()));
+      }
       lines.add(
           formatLine(
               "worst p99",
@@ -76,6 +71,16 @@ final class BenchSummary {
               impact.deposedHonestTopLeaderCount()));
     }
     return String.join("\n", lines);
+  }
+
+  private static String formatLatency(String label, BenchResult.Latency latency) {
+    return formatLine(
+        label,
+        "p50 %s, p99 %s, p99.9 %s, max %s",
+        formatMs(latency.p50()),
+        formatMs(latency.p99()),
+        formatMs(latency.p999()),
+        formatMs(latency.max()));
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

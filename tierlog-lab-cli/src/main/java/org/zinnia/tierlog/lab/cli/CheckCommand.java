@@ -46,6 +46,9 @@ final class CheckCommand {
     @Parameters(paramLabel = "FILE", description = "The file that 'bench --history' wrote.")
     Path historyFile;
 
+    @Option(names = "--all-logs", description = "Also check the logs of the replicas that lied.")
+    boolean includesLiars;
+
     @Mixin Output output;
 
     @Override
@@ -56,7 +59,10 @@ final class CheckCommand {
           CommitteeAssignment.assignCommittees(Configuration.createFirst(genesis), genesis.seed());
       CheckReport report =
           HistoryChecker.checkHistory(
-              historyFile, committees, new ProgressLogSource(new LabLogs(lab), output));
+              historyFile,
+              committees,
+              new ProgressLogSource(new LabLogs(lab), output),
+              includesLiars);
       output.printResult(report, () -> formatReport(report));
       return report.passed() ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.cli.ExitCodes;
 import org.zinnia.tierlog.cli.Output;
+import org.zinnia.tierlog.lab.bench.BenchOptions;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.fault.AppliedFault;
 import org.zinnia.tierlog.lab.fault.Fault;
@@ -88,6 +89,13 @@ final class LabFaultCommand implements Callable<Integer> {
       description = "Time 0, in Unix seconds (default: now).")
   @Nullable Double startAtS;
 
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description =
+          "Seeds third:random and stalls, like that of bench (default: ${DEFAULT-VALUE}).")
+  long seed = BenchOptions.DEFAULT_SEED;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     FaultSchedule schedule = createSchedule();
@@ -98,7 +106,7 @@ final class LabFaultCommand implements Callable<Integer> {
         "the replicas have never run in %s; run 'tierlog lab up' first",
         lab.getRoot());
     try (FaultRunner runner =
-        FaultRunner.createForMembers(lab, schedule, members, output::printProgress)) {
+        FaultRunner.createForMembers(lab, schedule, members, seed, output::printProgress)) {
       double startDelayS = computeStartDelayS();
       runner.start(System.nanoTime() + Math.round(startDelayS * 1e9));
       runner.waitUntilDone(

@@ -18,9 +18,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.zinnia.tierlog.cli.ExitCodes;
 import org.zinnia.tierlog.cli.Tierlog;
 import org.zinnia.tierlog.client.Receipt;
+import org.zinnia.tierlog.lab.cluster.FaultStateFile;
 import org.zinnia.tierlog.lab.cluster.LabClients;
 import org.zinnia.tierlog.lab.cluster.LabDirectory;
 import org.zinnia.tierlog.lab.cluster.Polling;
+import org.zinnia.tierlog.lab.cluster.ProcessId;
+import org.zinnia.tierlog.lab.cluster.ReplicaProcesses;
+import org.zinnia.tierlog.lab.fault.FaultRunner;
+import org.zinnia.tierlog.lab.fault.FaultSchedule;
 import org.zinnia.tierlog.protocol.codec.Bytes;
 import org.zinnia.tierlog.protocol.crypto.Hash;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -85,6 +90,42 @@ class LabCommandTest {
   }
 
   @Test
+  void aBusyHostPausesItsReplicaRepeatedlyButNeverResumesAPausedOne(@TempDir Path inputDirectory)
+      throws Exception {
+    runSuccessfully("lab up --members 4");
+    LabDirectory lab = LabDirectory.open(directory);
+    List<ProcessId> processes = new ReplicaProcesses(lab).findProcesses(List.of(0, 1));
+    FaultSchedule schedule =
+        FaultSchedule.readFile(
+            Files.writeString(
+                inputDirectory.resolve("faults.json"),
+                """
+        [{"at_s": 0, "action": "pause", "selector": "members:0", "duration_s": null},
+         {"at_s": 0, "action": "throttle_cpu", "selector": "members:0,1", "duration_s": null}]
+        """));
+
+    try (FaultRunner runner = FaultRunner.create(lab, schedule, 1, _ -> {})) {
+      runner.start(System.nanoTime());
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1),
+                  () -> new FaultStateFile(directory).readFaults().entries().size() == 2))
+          .isTrue();
+      for (int cycle = 0; cycle < 10; cycle++) {
+        waitForState(processes.get(1), ProcessId.State.PAUSED);
+        waitForState(processes.get(1), ProcessId.State.RUNNING);
+        if (cycle == 0) {
+          waitForState(processes.get(0), ProcessId.State.PAUSED);
+        }
+        assertThat(processes.get(0).readState()).isEqualTo(ProcessId.State.PAUSED);
+      }
+    }
+
+    assertThat(processes).map(ProcessId::readState).containsOnly(ProcessId.State.RUNNING);
+    saveInstruction("after the faults");
+  }
+
+  @Test
   void reportsWhyAReplicaCannotStart() {
     Result result = runCommand("lab up --members 4 --jvm-option=-XX:+NoSuchOption");
 
@@ -125,6 +166,13 @@ class LabCommandTest {
                   receipt.getId().stream(),
                   receipt.getId().sequence(),
                   Hash.compute(instruction).toHex()));
+    }
+  }
+
+  private static void waitForState(ProcessId process, ProcessId.State state)
+      throws InterruptedException {
+    while (process.readState() != state) {
+      Thread.sleep(1);
     }
   }
 

@@ -77,7 +77,7 @@ public final class Bench {
     try (Workload workload = openWorkload();
         ScheduledFaults faults =
             new ScheduledFaults(
-                FaultRunner.create(lab, options.faults(), progress),
+                FaultRunner.create(lab, options.faults(), options.seed(), progress),
                 Math.max(workload.getFirstOffsetUs(), options.warmUpS() * 1_000_000L));
         LabClients clients = LabClients.open(lab)) {
       progress.accept("connecting the clients");
@@ -123,7 +123,14 @@ public final class Bench {
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
     RunStatistics statistics;
     try (Recorder recorder =
-            new Recorder(clock, options.warmUpS(), payloads, history, stageTrace, progress);
+            new Recorder(
+                clock,
+                options.warmUpS(),
+                payloads,
+                options.waitsForOutcomes() ? target::readOutcomes : null,
+                history,
+                stageTrace,
+                progress);
         Readers readers = new Readers(clock, history);
         LeaderWatcher leaders = new LeaderWatcher(statusClient, lab.getMemberCount(), clock)) {
       leaders.addSampler(

@@ -12,6 +12,7 @@ import org.zinnia.tierlog.protocol.Checks;
  * @param warmUpS the first seconds of the run, which the result leaves out
  * @param zipfExponent the skew of payees, and for a rate load also of members
  * @param isFifo whether each member writes one stream, instead of one for each lane
+ * @param waitsForOutcomes whether each client also verifies the outcome after each receipt
  * @param drainS how long to wait for receipts after the last row
  * @param shard null for a whole run, whose result then omits the state for merging
  * @param startAt null to start as soon as the clients are connected
@@ -22,6 +23,7 @@ public record BenchOptions(
     double zipfExponent,
     long seed,
     boolean isFifo,
+    boolean waitsForOutcomes,
     FaultSchedule faults,
     int readerCount,
     double drainS,
@@ -54,6 +56,7 @@ public record BenchOptions(
         0,
         DEFAULT_ZIPF_EXPONENT,
         DEFAULT_SEED,
+        false,
         false,
         faults,
         0,

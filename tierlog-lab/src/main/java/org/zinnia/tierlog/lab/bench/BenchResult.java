@@ -11,6 +11,7 @@ import org.zinnia.tierlog.lab.fault.FaultSelector;
  * The result of a run, or of merged shards. A null latency is infinite: the instruction at that
  * rank got no receipt.
  *
+ * @param outcomeLatencyMs until the certified outcome; absent unless the run waited for outcomes
  * @param inconsistentRetryCount retries whose receipt had another index than the first receipt
  * @param unansweredWarmUpCount rows of the warm-up without a receipt
  * @param failoverCount how often a client started to submit through another member's replica
@@ -24,6 +25,7 @@ public record BenchResult(
     long savedCount,
     double savedPerS,
     Latency latencyMs,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Latency outcomeLatencyMs,
     @Nullable Double worstSecondP99Ms,
     @Nullable Double worstWindowP99Ms,
     @Nullable Double worstMemberP99Ms,
@@ -79,7 +81,13 @@ public record BenchResult(
   public boolean isSuccessful() {
     return savedCount == offeredCount
         && unansweredWarmUpCount == 0
+        && !lacksOutcomes()
         && inconsistentRetryCount == 0
         && faultErrors.isEmpty();
+  }
+
+  /** Returns whether the run waited for an outcome that never came. */
+  public boolean lacksOutcomes() {
+    return outcomeLatencyMs != null && outcomeLatencyMs.max() == null;
   }
 }

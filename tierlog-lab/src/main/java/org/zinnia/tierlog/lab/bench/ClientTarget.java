@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.bench;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,10 @@ record ClientTarget(Map<Integer, TierlogClient> clientsByMember) implements Load
             && receipt.exceptionNow() instanceof BufferFullException
         ? null
         : new Accepted(token, receipt.thenApply(Receipt::getIndex));
+  }
+
+  CompletableFuture<?> readOutcomes(int member, List<Long> indexes) {
+    return getClient(member).getOutcomeCodes(indexes);
   }
 
   TierlogClient getClient(int member) {

@@ -57,6 +57,14 @@ public final class LatencyHistogram {
     return null;
   }
 
+  BenchResult.Latency summarizeLatency() {
+    return new BenchResult.Latency(
+        computeQuantileMs(P50),
+        computeQuantileMs(P99),
+        computeQuantileMs(P999),
+        computeQuantileMs(MAX));
+  }
+
   public void addHistogram(LatencyHistogram other) {
     offeredCount += other.offeredCount;
     histogram.add(other.histogram);

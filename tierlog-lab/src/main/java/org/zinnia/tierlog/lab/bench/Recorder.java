@@ -1,7 +1,11 @@
 package org.zinnia.tierlog.lab.bench;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -36,10 +40,14 @@ final class Recorder implements AutoCloseable {
 
   private record Failure(Attempt attempt, Throwable cause) implements Event {}
 
+  private record Outcomes(List<Attempt> attempts, long completedUs, @Nullable Throwable failure)
+      implements Event {}
+
   private record End(long endUs) implements Event {}
 
   private final RunClock clock;
   private final PayloadSource payloads;
+  private final @Nullable OutcomeSource outcomes;
   private final @Nullable HistoryWriter history;
   private final TraceFile stageTrace;
   private final long startWallClockMs;
@@ -51,20 +59,27 @@ final class Recorder implements AutoCloseable {
   // The recorder's thread owns the rest.
   private final RunStatistics statistics;
   private final Set<Attempt> unanswered = new HashSet<>();
+
+  /** By member, the instructions that have a receipt and whose outcomes are yet to be requested. */
+  private final Map<Integer, List<Attempt>> savedAttempts = new HashMap<>();
+
   private LatencyHistogram recentLatencies = new LatencyHistogram();
   private long nextProgressUs = PROGRESS_INTERVAL_US;
   private long failureCount;
 
+  /** With {@code outcomes}, a row is outstanding until its outcome is verified too. */
   Recorder(
       RunClock clock,
       int warmUpS,
       PayloadSource payloads,
+      @Nullable OutcomeSource outcomes,
       @Nullable HistoryWriter history,
       TraceFile stageTrace,
       Consumer<String> progress) {
     this.clock = clock;
     this.statistics = new RunStatistics(warmUpS);
     this.payloads = payloads;
+    this.outcomes = outcomes;
     this.history = history;
     this.stageTrace = stageTrace;
     this.startWallClockMs = System.currentTimeMillis() - clock.getNowUs() / 1000;
@@ -111,9 +126,13 @@ final class Recorder implements AutoCloseable {
   private RunStatistics processEvents() {
     while (true) {
       switch (events.poll()) {
-        case null -> LockSupport.parkNanos(POLL_INTERVAL_NS);
+        case null -> {
+          requestOutcomes();
+          LockSupport.parkNanos(POLL_INTERVAL_NS);
+        }
         case Sent(Attempt attempt) -> processSent(attempt);
         case Receipt receipt -> processReceipt(receipt);
+        case Outcomes answer -> processOutcomes(answer);
         case Failure failure -> processFailure(failure);
         case End(long endUs) -> {
           unanswered.forEach(attempt -> processUnanswered(attempt, endUs));
@@ -133,6 +152,9 @@ final class Recorder implements AutoCloseable {
     statistics.recordSendLag(attempt.row.offsetUs(), attempt.sentUs);
     if (!attempt.isRetry()) {
       statistics.recordOffer(attempt.row.member(), attempt.row.offsetUs());
+      if (outcomes != null) {
+        statistics.recordExpectedOutcome(attempt.row.offsetUs());
+      }
     }
   }
 
@@ -142,6 +164,10 @@ final class Recorder implements AutoCloseable {
       first.receiptIndex = receipt.index();
       statistics.recordReceipt(first.row.member(), first.row.offsetUs(), receipt.completedUs());
       traceStages(first, receipt.completedUs());
+      if (outcomes != null) {
+        outstandingCount.incrementAndGet();
+        savedAttempts.computeIfAbsent(first.row.member(), _ -> new ArrayList<>()).add(first);
+      }
       recentLatencies.recordOffer();
       recentLatencies.recordLatency(receipt.completedUs() - first.row.offsetUs());
     } else if (first.receiptIndex != receipt.index()) {
@@ -151,6 +177,32 @@ final class Recorder implements AutoCloseable {
         receipt.attempt(), new HistoryEvent.Completion(receipt.completedUs(), receipt.index()));
     unanswered.remove(receipt.attempt());
     outstandingCount.decrementAndGet();
+  }
+
+  /** A block's receipts arrive together, so each member needs about one read for each block. */
+  private void requestOutcomes() {
+    savedAttempts.forEach(
+        (member, attempts) -> {
+          var _ =
+              Objects.requireNonNull(outcomes)
+                  .readOutcomes(
+                      member, attempts.stream().map(attempt -> attempt.receiptIndex).toList())
+                  .whenComplete(
+                      (_, failure) ->
+                          events.add(new Outcomes(attempts, clock.getNowUs(), failure)));
+        });
+    savedAttempts.clear();
+  }
+
+  private void processOutcomes(Outcomes answer) {
+    for (Attempt attempt : answer.attempts()) {
+      if (answer.failure() == null) {
+        statistics.recordOutcome(attempt.row.offsetUs(), answer.completedUs());
+        outstandingCount.decrementAndGet();
+      } else {
+        processFailure(new Failure(attempt, answer.failure()));
+      }
+    }
   }
 
   private void traceStages(Attempt attempt, long completedUs) {

@@ -17,6 +17,7 @@ final class RunStatistics {
       Map<Integer, LatencyHistogram.Snapshot> seconds,
       MemberLatencies.Snapshot members,
       Map<Integer, Long> lastLateReceiptsUs,
+      LatencyHistogram.Snapshot outcomes,
       LatencyHistogram.Snapshot sendLag,
       CommitTimeline.Snapshot timeline,
       long firstScheduledUs,
@@ -41,6 +42,7 @@ final class RunStatistics {
   private final Map<Integer, Long> lastLateReceiptsUs = new TreeMap<>();
 
   private final MemberLatencies members = new MemberLatencies();
+  private final LatencyHistogram outcomes = new LatencyHistogram();
   private final LatencyHistogram sendLag = new LatencyHistogram();
   private final CommitTimeline timeline = new CommitTimeline();
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
@@ -87,6 +89,19 @@ final class RunStatistics {
       lastLateReceiptsUs.merge(convertToS(scheduledUs), completedUs, Math::max);
     }
     timeline.recordOutstanding(scheduledUs, completedUs);
+  }
+
+  /** Counts an outcome that the run waits for. It is infinitely slow unless it is recorded. */
+  void recordExpectedOutcome(long scheduledUs) {
+    if (!isWarmUp(scheduledUs)) {
+      outcomes.recordOffer();
+    }
+  }
+
+  void recordOutcome(long scheduledUs, long completedUs) {
+    if (!isWarmUp(scheduledUs)) {
+      outcomes.recordLatency(completedUs - scheduledUs);
+    }
   }
 
   /** Records that an instruction had no receipt when the run ended at {@code endUs}. */
@@ -141,11 +156,8 @@ final class RunStatistics {
         total.getOfferedCount(),
         savedCount,
         savedCount == 0 ? 0 : receiptCount * 1e6 / Math.max(1, lastReceiptUs - firstScheduledUs),
-        new BenchResult.Latency(
-            total.computeQuantileMs(LatencyHistogram.P50),
-            total.computeQuantileMs(LatencyHistogram.P99),
-            total.computeQuantileMs(LatencyHistogram.P999),
-            total.computeQuantileMs(LatencyHistogram.MAX)),
+        total.summarizeLatency(),
+        outcomes.getOfferedCount() == 0 ? null : outcomes.summarizeLatency(),
         LatencyHistogram.computeWorstP99Ms(seconds.values()),
         LatencyHistogram.computeWorstP99Ms(windows.values()),
         members.computeWorstP99Ms(),
@@ -173,6 +185,7 @@ final class RunStatistics {
         LatencyHistogram.createSnapshots(seconds),
         members.createSnapshot(),
         new TreeMap<>(lastLateReceiptsUs),
+        outcomes.createSnapshot(),
         sendLag.createSnapshot(),
         timeline.createSnapshot(),
         firstScheduledUs,
@@ -193,6 +206,7 @@ final class RunStatistics {
     snapshot
         .lastLateReceiptsUs()
         .forEach((second, timeUs) -> lastLateReceiptsUs.merge(second, timeUs, Math::max));
+    outcomes.addSnapshot(snapshot.outcomes());
     sendLag.addSnapshot(snapshot.sendLag());
     timeline.addSnapshot(snapshot.timeline());
     firstScheduledUs = Math.min(firstScheduledUs, snapshot.firstScheduledUs());

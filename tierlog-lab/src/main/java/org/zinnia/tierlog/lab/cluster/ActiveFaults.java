@@ -54,7 +54,8 @@ public record ActiveFaults(List<Entry> entries) {
         listGroups(FaultEffect.ISOLATED),
         listGroups(FaultEffect.OUTBOUND_BLOCKED),
         collectMembers(FaultEffect.LOSSY),
-        collectMembers(FaultEffect.THROTTLED));
+        collectMembers(FaultEffect.THROTTLED),
+        collectMembers(FaultEffect.DELAYED));
   }
 
   private List<Set<Integer>> listGroups(FaultEffect effect) {

@@ -4,10 +4,13 @@ package org.zinnia.tierlog.lab.cluster;
 public enum FaultEffect {
   STOPPED,
   PAUSED,
+  /** Stopped and resumed repeatedly by the command that owns the fault. */
+  INTERMITTENTLY_PAUSED,
   ISOLATED,
   OUTBOUND_BLOCKED,
   LOSSY,
   THROTTLED,
+  DELAYED,
   SLOW_DISK,
   THROTTLED_DISK,
   HUNG_DISK,

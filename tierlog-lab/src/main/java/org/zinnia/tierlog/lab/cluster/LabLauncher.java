@@ -162,7 +162,8 @@ public final class LabLauncher {
   /** Undoes the faults of commands that were killed before they could. */
   private void endAbandonedFaults() throws IOException {
     for (ActiveFaults.Entry entry : faultState.removeEntries(entry -> entry.owner().hasExited())) {
-      if (entry.effect() == FaultEffect.PAUSED) {
+      if (entry.effect() == FaultEffect.PAUSED
+          || entry.effect() == FaultEffect.INTERMITTENTLY_PAUSED) {
         processes.sendSignal(entry.members(), Signal.CONT);
       }
     }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.cluster.ActiveFaults;
 import org.zinnia.tierlog.lab.cluster.FaultEffect;
 import org.zinnia.tierlog.lab.cluster.FaultStateFile;
@@ -39,10 +40,12 @@ final class FaultInjector {
   private final LabDirectory lab;
   private final FaultAction action;
   private final List<Integer> localMembers;
+  private final long seed;
   private final Consumer<String> progress;
   private final ReplicaProcesses processes;
   private final FaultStateFile faultState;
   private final ActiveFaults.Entry entry;
+  private @Nullable PauseScheduler pauses;
 
   /**
    * Prepares a fault.
@@ -55,10 +58,12 @@ final class FaultInjector {
       FaultAction action,
       List<Integer> members,
       List<Integer> localMembers,
+      long seed,
       Consumer<String> progress) {
     this.lab = lab;
     this.action = action;
     this.localMembers = localMembers;
+    this.seed = seed;
     this.progress = progress;
     this.processes = new ReplicaProcesses(lab);
     this.faultState = new FaultStateFile(lab.getRoot());
@@ -77,6 +82,8 @@ final class FaultInjector {
       case CRASH -> processes.killReplicas(localMembers);
       case RESTART -> processes.stopReplicas(localMembers);
       case PAUSE -> processes.sendSignal(localMembers, Signal.STOP);
+      case THROTTLE_CPU -> startPauses(PausePattern.THROTTLE_CPU);
+      case STALL -> startPauses(PausePattern.STALL);
       case CUT_POWER -> cutPower();
       case CORRUPT_DISK, WIPE_DISK -> damageDisks();
       case ROLLBACK_DISK -> rollBackDisks();
@@ -98,9 +105,15 @@ final class FaultInjector {
           waitUntilListening(
               LabLock.applyChange(
                   lab.getRoot(), () -> removeEntry() ? startReplicas() : List.of()));
-      case PAUSED -> {
-        removeEntry();
-        resumeReplicas();
+      case PAUSED, INTERMITTENTLY_PAUSED -> {
+        try {
+          if (pauses != null) {
+            pauses.close();
+          }
+        } finally {
+          removeEntry();
+          resumeReplicas(localMembers);
+        }
       }
       case FULL_DISK -> {
         // A replica whose write has just failed may still be on its way out.
@@ -123,6 +136,8 @@ final class FaultInjector {
     return switch (action) {
       case CRASH, RESTART, CUT_POWER, CORRUPT_DISK, WIPE_DISK, ROLLBACK_DISK -> FaultEffect.STOPPED;
       case PAUSE -> FaultEffect.PAUSED;
+      case THROTTLE_CPU, STALL -> FaultEffect.INTERMITTENTLY_PAUSED;
+      case TRIPLE_ROUND_TRIPS -> FaultEffect.DELAYED;
       case ISOLATE -> FaultEffect.ISOLATED;
       case BLOCK_OUTBOUND -> FaultEffect.OUTBOUND_BLOCKED;
       case DROP_PACKETS -> FaultEffect.LOSSY;
@@ -135,6 +150,21 @@ final class FaultInjector {
       case ROTATE_KEY -> FaultEffect.KEY_ROTATION;
       default -> throw new IllegalArgumentException("action " + action + " has no effect");
     };
+  }
+
+  private void startPauses(PausePattern pattern) {
+    pauses =
+        new PauseScheduler(
+            pattern,
+            localMembers,
+            seed,
+            (member, isPaused) -> {
+              if (isPaused) {
+                processes.sendSignal(List.of(member), Signal.STOP);
+              } else {
+                resumeReplicas(List.of(member));
+              }
+            });
   }
 
   private void cutPower() throws IOException, InterruptedException {
@@ -171,7 +201,7 @@ final class FaultInjector {
         copies.put(member, new DiskFaults(lab.getReplica(member)).takeCopy());
       }
     } finally {
-      resumeReplicas();
+      resumeReplicas(localMembers);
     }
     Thread.sleep(ROLLBACK_SPAN);
     processes.stopReplicas(localMembers);
@@ -185,11 +215,12 @@ final class FaultInjector {
     return !faultState.removeEntries(entry::equals).isEmpty();
   }
 
-  private void resumeReplicas() throws IOException {
+  /** Holds the lock, so that it cannot resume a replica that another fault has just paused. */
+  private void resumeReplicas(List<Integer> candidates) throws IOException {
     LabLock.applyChange(
         lab.getRoot(),
         () -> {
-          List<Integer> members = excludeAffected(localMembers, FaultEffect.PAUSED);
+          List<Integer> members = excludeAffected(candidates, FaultEffect.PAUSED);
           processes.sendSignal(members, Signal.CONT);
           return members;
         });

@@ -33,6 +33,7 @@ public final class FaultRunner implements AutoCloseable {
   private final LabDirectory lab;
   private final List<Fault> faults;
   private final List<Integer> localMembers;
+  private final long seed;
   private final Consumer<String> progress;
   private final CountDownLatch finishRequested = new CountDownLatch(1);
   private final Queue<AppliedFault> appliedFaults = new ConcurrentLinkedQueue<>();
@@ -44,33 +45,46 @@ public final class FaultRunner implements AutoCloseable {
   private final ShutdownHook shutdownHook = ShutdownHook.register(this::finish);
 
   private FaultRunner(
-      LabDirectory lab, List<Fault> faults, List<Integer> localMembers, Consumer<String> progress) {
+      LabDirectory lab,
+      List<Fault> faults,
+      List<Integer> localMembers,
+      long seed,
+      Consumer<String> progress) {
     this.lab = lab;
     this.faults = faults;
     this.localMembers = localMembers;
+    this.seed = seed;
     this.progress = progress;
   }
 
   /** Validates the schedule, for all replicas that this machine has. */
   public static FaultRunner create(
-      LabDirectory lab, FaultSchedule schedule, Consumer<String> progress) throws IOException {
-    return createForMembers(lab, schedule, lab.getLocalMembers(), progress);
+      LabDirectory lab, FaultSchedule schedule, long seed, Consumer<String> progress)
+      throws IOException {
+    return createForMembers(lab, schedule, lab.getLocalMembers(), seed, progress);
   }
 
   /**
    * Validates the schedule. The runner will touch only the processes and disks of {@code
    * localMembers}.
+   *
+   * @param seed determines {@code third:random} and the times of stalls
    */
   public static FaultRunner createForMembers(
       LabDirectory lab,
       FaultSchedule schedule,
       List<Integer> localMembers,
+      long seed,
       Consumer<String> progress)
       throws IOException {
     for (Fault fault : schedule.faults()) {
       Checks.checkArgument(
           fault.action() != FaultAction.ROTATE_KEY || !lab.hasSeveralHosts(),
           "action %s needs a quorum's current keys, and so a lab on one machine",
+          fault.action());
+      Checks.checkArgument(
+          fault.action() != FaultAction.TRIPLE_ROUND_TRIPS || lab.getSettings().isEmulated(),
+          "action %s needs a lab that emulates its network",
           fault.action());
       if (fault.selector() instanceof FaultSelector.Members(List<Integer> members)) {
         members.forEach(
@@ -85,7 +99,7 @@ public final class FaultRunner implements AutoCloseable {
     List<Fault> faults =
         schedule.faults().stream().sorted(Comparator.comparingDouble(Fault::atS)).toList();
     warmUpFaults(lab, faults);
-    return new FaultRunner(lab, faults, localMembers, progress);
+    return new FaultRunner(lab, faults, localMembers, seed, progress);
   }
 
   /**
@@ -141,7 +155,7 @@ public final class FaultRunner implements AutoCloseable {
   private void startFaults(long startNs) {
     SelectorResolver resolver =
         new SelectorResolver(
-            lab.getMemberCount(), lab.hasSeveralHosts(), new LabObserver(lab)::readRoles);
+            lab.getMemberCount(), lab.hasSeveralHosts(), seed, new LabObserver(lab)::readRoles);
     try (ExecutorService workers = Executors.newCachedThreadPool()) {
       for (Fault fault : faults) {
         long dueNs = startNs + convertToNs(fault.atS());
@@ -165,6 +179,7 @@ public final class FaultRunner implements AutoCloseable {
             fault.action(),
             members,
             members.stream().filter(localMembers::contains).toList(),
+            seed,
             progress);
     if (!waitUntilDue(startNs + convertToNs(fault.atS()))) {
       return;

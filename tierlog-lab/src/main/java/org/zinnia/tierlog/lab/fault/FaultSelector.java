@@ -67,7 +67,8 @@ public sealed interface FaultSelector {
     BUSIEST_COMMITTEE("committee:busiest"),
     EVEN_THIRD("third:even"),
     BUSIEST_THIRD("third:busiest"),
-    PACKED_THIRD("third:packed");
+    PACKED_THIRD("third:packed"),
+    RANDOM_THIRD("third:random");
 
     private final String text;
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.zinnia.tierlog.lab.cluster.ClusterRoles;
@@ -14,7 +15,7 @@ import org.zinnia.tierlog.protocol.cluster.Quorums;
 
 /**
  * Turns selectors into members, for one run. {@code third:even} and {@code third:packed} are
- * resolved only once.
+ * resolved only once, and {@code third:random} depends only on the seed.
  */
 public final class SelectorResolver {
   /** The load generators rank members by id, so this one offers the most. */
@@ -31,18 +32,31 @@ public final class SelectorResolver {
 
   private final int memberCount;
   private final boolean hasSeveralHosts;
+  private final long seed;
   private final RoleSource source;
   private final Map<Role, List<Integer>> resolvedThirds = new EnumMap<>(Role.class);
 
-  SelectorResolver(int memberCount, boolean hasSeveralHosts, RoleSource source) {
+  SelectorResolver(int memberCount, boolean hasSeveralHosts, long seed, RoleSource source) {
     this.memberCount = memberCount;
     this.hasSeveralHosts = hasSeveralHosts;
+    this.seed = seed;
     this.source = source;
   }
 
   /** Resolves {@code role} for a cluster outside a lab. */
   public static List<Integer> resolveRole(Role role, ClusterRoles roles, int memberCount) {
-    return new SelectorResolver(memberCount, false, () -> roles).selectMembers(role, roles);
+    return new SelectorResolver(memberCount, false, 0, () -> roles).selectMembers(role, roles);
+  }
+
+  /** Draws f of the members, and returns them in ascending order. */
+  public static List<Integer> drawRandomThird(int memberCount, long seed) {
+    return new SplittableRandom(seed)
+        .ints(0, memberCount)
+        .distinct()
+        .limit(Quorums.getFaultTolerance(memberCount))
+        .sorted()
+        .boxed()
+        .toList();
   }
 
   /** Returns the members in ascending order. */
@@ -57,6 +71,9 @@ public final class SelectorResolver {
   private List<Integer> resolveCurrentRole(Role role) throws IOException {
     if (role == Role.ALL) {
       return IntStream.range(0, memberCount).boxed().toList();
+    }
+    if (role == Role.RANDOM_THIRD) {
+      return drawRandomThird(memberCount, seed);
     }
     List<Integer> members = selectMembers(role, source.readRoles());
     if (role == Role.EVEN_THIRD || role == Role.PACKED_THIRD) {
@@ -94,7 +111,7 @@ public final class SelectorResolver {
                       listLeadersFirst(role, roles, lane)
                           .limit(Quorums.getFaultTolerance(roles.committees().get(lane).size())));
       case PACKED_THIRD -> lanes.stream().flatMap(lane -> listLeadersFirst(role, roles, lane));
-      case ALL -> throw new AssertionError("all is resolved without roles");
+      case ALL, RANDOM_THIRD -> throw new AssertionError(role + " is resolved without roles");
     };
   }
 

@@ -48,9 +48,19 @@ public final class HistoryChecker implements AutoCloseable {
    */
   public static CheckReport checkHistory(
       Path historyFile, List<List<Integer>> committees, LogSource logs) throws IOException {
+    return checkHistory(historyFile, committees, logs, /* includesLiars= */ false);
+  }
+
+  /**
+   * With {@code includesLiars}, the liars' logs must pass too. A lab's liar alters only messages,
+   * so this suits a run in which more than f replicas have lied, at different times.
+   */
+  public static CheckReport checkHistory(
+      Path historyFile, List<List<Integer>> committees, LogSource logs, boolean includesLiars)
+      throws IOException {
     try (HistoryChecker checker = new HistoryChecker(committees)) {
       checker.loadHistory(historyFile);
-      return checker.checkPromises(logs);
+      return checker.checkPromises(logs, includesLiars);
     }
   }
 
@@ -76,9 +86,9 @@ public final class HistoryChecker implements AutoCloseable {
     }
   }
 
-  private CheckReport checkPromises(LogSource logs) throws IOException {
+  private CheckReport checkPromises(LogSource logs, boolean includesLiars) throws IOException {
     FaultTimeline timeline = new FaultTimeline(faults, epochsByNumber.values());
-    Set<Integer> liars = timeline.findLiars();
+    Set<Integer> liars = includesLiars ? Set.of() : timeline.findLiars();
     List<Integer> members = IntStream.range(0, memberCount).boxed().toList();
     List<Integer> honestMembers =
         members.stream()

@@ -11,13 +11,16 @@ import java.util.Set;
  * @param outboundBlockedGroups replicas that receive from the rest but cannot send to it
  * @param lossyReplicas replicas whose links lose extra packets each way
  * @param throttledReplicas replicas whose upload is capped at a fraction of its recent mean
+ * @param delayedReplicas replicas whose links have three times their round trip
  */
 public record LinkFaults(
     List<Set<Integer>> isolatedGroups,
     List<Set<Integer>> outboundBlockedGroups,
     Set<Integer> lossyReplicas,
-    Set<Integer> throttledReplicas) {
-  public static final LinkFaults NONE = new LinkFaults(List.of(), List.of(), Set.of(), Set.of());
+    Set<Integer> throttledReplicas,
+    Set<Integer> delayedReplicas) {
+  public static final LinkFaults NONE =
+      new LinkFaults(List.of(), List.of(), Set.of(), Set.of(), Set.of());
 
   boolean isBlocked(Endpoint sender, Endpoint receiver) {
     return isolatedGroups.stream()
@@ -28,5 +31,9 @@ public record LinkFaults(
 
   boolean isLossy(Endpoint sender, Endpoint receiver) {
     return sender.isReplicaIn(lossyReplicas) || receiver.isReplicaIn(lossyReplicas);
+  }
+
+  boolean isDelayed(Endpoint sender, Endpoint receiver) {
+    return sender.isReplicaIn(delayedReplicas) || receiver.isReplicaIn(delayedReplicas);
   }
 }

@@ -12,6 +12,7 @@ record PathModel(long delayNs, long jitterNs, double lossProbability, boolean is
   static final PathModel DIRECT = new PathModel(0, 0, 0, false);
 
   private static final double FAULT_LOSS_PROBABILITY = 0.03;
+  private static final int FAULT_DELAY_FACTOR = 3;
 
   /** The TCP payload of a packet at an MTU of 1,500 bytes. */
   static final int PACKET_BYTES = 1448;
@@ -20,7 +21,9 @@ record PathModel(long delayNs, long jitterNs, double lossProbability, boolean is
 
   static PathModel create(
       NetworkProfile profile, LinkFaults faults, Endpoint sender, Endpoint receiver) {
-    long delayNs = Math.round(profile.getRoundTripMs(sender.member(), receiver.member()) * 1e6 / 2);
+    long delayNs =
+        Math.round(profile.getRoundTripMs(sender.member(), receiver.member()) * 1e6 / 2)
+            * (faults.isDelayed(sender, receiver) ? FAULT_DELAY_FACTOR : 1);
     boolean isCrossRegion = profile.isCrossRegion(sender.member(), receiver.member());
     return new PathModel(
         delayNs,

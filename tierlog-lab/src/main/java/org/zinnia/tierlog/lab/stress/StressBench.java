@@ -146,6 +146,7 @@ public record StressBench(
                 BenchOptions.DEFAULT_ZIPF_EXPONENT,
                 loadSeed,
                 /* isFifo= */ false,
+                /* waitsForOutcomes= */ false,
                 faults,
                 readerCount,
                 DRAIN_S,

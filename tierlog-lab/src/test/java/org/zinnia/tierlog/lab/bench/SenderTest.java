@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +32,7 @@ class SenderTest {
   private PayloadSource payloads = new PayloadFactory(List.of(9, 9, 9, 9), 1.2, 1);
 
   @TempDir Path directory;
+  private OutcomeSource outcomes;
 
   @Test
   void aRepeatedKeyIsARetryOfTheSameInstruction() throws Exception {
@@ -135,6 +137,34 @@ class SenderTest {
         .containsExactlyInAnyOrderElementsOf(expectedHashes);
   }
 
+  @Test
+  void waitsForEachOutcomeAndTimesItFromTheScheduledTime() throws Exception {
+    List<Long> requestedIndexes = new ArrayList<>();
+    outcomes =
+        (_, indexes) -> {
+          requestedIndexes.addAll(indexes);
+          return new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, 100, TimeUnit.MILLISECONDS);
+        };
+
+    BenchResult result = sendTrace(60_000_000, "0,0,400,1", "0,1,400,1", "10,0,400,1");
+
+    assertThat(requestedIndexes).containsExactlyInAnyOrder(0L, 1L);
+    assertThat(result.outcomeLatencyMs().p50()).isGreaterThanOrEqualTo(100);
+    assertThat(result.isSuccessful()).isTrue();
+  }
+
+  @Test
+  void aMissingOutcomeFailsTheRun() throws Exception {
+    outcomes = (_, _) -> CompletableFuture.failedFuture(new IllegalStateException("timeout"));
+
+    BenchResult result = sendTrace(60_000_000, "0,0,400,1");
+
+    assertThat(result.savedCount()).isEqualTo(1);
+    assertThat(result.outcomeLatencyMs().p50()).isNull();
+    assertThat(result.isSuccessful()).isFalse();
+  }
+
   private BenchResult sendTrace(long drainUs, String... rows) throws Exception {
     Path trace =
         Files.writeString(
@@ -149,7 +179,13 @@ class SenderTest {
         HistoryWriter history = new HistoryWriter(getHistoryFile());
         Recorder recorder =
             new Recorder(
-                clock, 0, payloads, history, TraceFile.createForBench(directory, 0), _ -> {})) {
+                clock,
+                0,
+                payloads,
+                outcomes,
+                history,
+                TraceFile.createForBench(directory, 0),
+                _ -> {})) {
       new Sender(log, payloads, clock, recorder).sendRows(workload, shard, drainUs);
       return recorder.finishRun().createResult(List.of(), List.of(), null);
     }

@@ -51,8 +51,20 @@ class SelectorResolverTest {
         .containsExactly(12);
   }
 
+  @Test
+  void drawsARandomThirdFromTheSeedAlone() throws IOException {
+    List<Integer> third =
+        createResolver(false).resolveSelector(FaultSelector.parse("third:random"));
+    roles = createRoles(3, List.of(50L, 0L, 0L, 0L));
+
+    assertThat(third).hasSize(9).doesNotHaveDuplicates().isSorted();
+    assertThat(createResolver(true).resolveSelector(FaultSelector.Role.RANDOM_THIRD))
+        .isEqualTo(third);
+    assertThat(SelectorResolver.drawRandomThird(28, 2)).isNotEqualTo(third);
+  }
+
   private SelectorResolver createResolver(boolean hasSeveralHosts) {
-    return new SelectorResolver(28, hasSeveralHosts, () -> roles);
+    return new SelectorResolver(28, hasSeveralHosts, 1, () -> roles);
   }
 
   private static ClusterRoles createRoles(int topLayerLeader, List<Long> laneOrderedBytes) {

@@ -204,6 +204,8 @@ class HistoryCheckerTest {
     assertViolation(Promise.P2, "at index 3");
     run.addFault(FaultAction.EQUIVOCATE, 1, 2L, 6);
     assertThat(assertPasses().liars()).containsExactly(6);
+    run.includesLiars = true;
+    assertViolation(Promise.P2, "at index 3");
   }
 
   @Test

@@ -32,6 +32,7 @@ final class RunFixture {
   final List<List<LogSource.Entry>> logs = new ArrayList<>();
   final Map<Integer, List<LogSource.Entry>> entriesAboveGap = new HashMap<>();
   final Set<Integer> unreadableMembers = new HashSet<>();
+  boolean includesLiars;
 
   /** Each member's first index above its horizon. */
   IntToLongFunction firstIndexes = _ -> 0;
@@ -129,6 +130,7 @@ final class RunFixture {
                 ? List.of()
                 : List.of(new LogSource.Range(later.getFirst().index(), later::forEach));
           }
-        });
+        },
+        includesLiars);
   }
 }

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 class LinkEmulatorTest {
   private static final int CHUNK_BYTES = 16 << 10;
   private static final LinkFaults ISOLATED =
-      new LinkFaults(List.of(Set.of(1)), List.of(), Set.of(), Set.of());
+      new LinkFaults(List.of(Set.of(1)), List.of(), Set.of(), Set.of(), Set.of());
 
   private final MockTicker ticker = Ticker.newMockTicker();
   private final List<EmbeddedChannel> channels = new ArrayList<>();
@@ -42,6 +42,23 @@ class LinkEmulatorTest {
     channel.writeInbound(Unpooled.copyInt(2));
 
     advanceTime(49);
+    assertThat(channel.outboundMessages()).isEmpty();
+    assertThat(channel.inboundMessages()).isEmpty();
+    advanceTime(1);
+    assertThat(readIntegers(channel::readOutbound)).containsExactly(1);
+    assertThat(readIntegers(channel::readInbound)).containsExactly(2);
+  }
+
+  @Test
+  void triplesTheDelayOfAnOpenConnection() {
+    LinkEmulator emulator = createEmulator(0, 0, null);
+    EmbeddedChannel channel = dialReplica(emulator);
+    emulator.setFaults(new LinkFaults(List.of(), List.of(), Set.of(), Set.of(), Set.of(1)));
+    advanceTime(1);
+    channel.writeOutbound(Unpooled.copyInt(1));
+    channel.writeInbound(Unpooled.copyInt(2));
+
+    advanceTime(149);
     assertThat(channel.outboundMessages()).isEmpty();
     assertThat(channel.inboundMessages()).isEmpty();
     advanceTime(1);
@@ -110,7 +127,7 @@ class LinkEmulatorTest {
     EmbeddedChannel channel = dialReplica(emulator);
     writeChunks(channel, 100);
     advanceTime(1000);
-    emulator.setFaults(new LinkFaults(List.of(), List.of(), Set.of(), Set.of(0)));
+    emulator.setFaults(new LinkFaults(List.of(), List.of(), Set.of(), Set.of(0), Set.of()));
     writeChunks(channel, 100);
 
     advanceTime(1000);
@@ -192,7 +209,8 @@ class LinkEmulatorTest {
 
   @Test
   void keepsClientsOnTheSideOfTheirMember() {
-    LinkFaults outboundBlocked = new LinkFaults(List.of(), List.of(Set.of(1)), Set.of(), Set.of());
+    LinkFaults outboundBlocked =
+        new LinkFaults(List.of(), List.of(Set.of(1)), Set.of(), Set.of(), Set.of());
 
     assertThat(ISOLATED.isBlocked(Endpoint.createClient(1), Endpoint.createReplica(1))).isFalse();
     assertThat(ISOLATED.isBlocked(Endpoint.createClient(1), Endpoint.createReplica(0))).isTrue();
