@@ -140,7 +140,7 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--start-at",
       paramLabel = "TIME",
-      description = "Start at this time, in Unix seconds.")
+      description = "Start at this time, in Unix seconds. A late generator joins the run.")
   @Nullable Double startAtS;
 
   @Mixin Output output = new Output();
@@ -210,6 +210,15 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (unansweredCount == 0 && result.lacksOutcomes()) {
       output.printProgress("tierlog: some instructions got a receipt, but no outcome");
+    }
+    if (result.skippedCount() > 0) {
+      output.printProgress(
+          "tierlog: "
+              + result.skippedCount()
+              + " rows were not sent, because a generator was late");
+    }
+    if (!result.missingShards().isEmpty()) {
+      output.printProgress("tierlog: the result lacks the shards " + result.missingShards());
     }
     if (result.inconsistentRetryCount() > 0) {
       output.printProgress(

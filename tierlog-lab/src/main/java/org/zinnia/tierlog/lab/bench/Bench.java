@@ -3,6 +3,7 @@ package org.zinnia.tierlog.lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
@@ -72,7 +73,6 @@ public final class Bench {
   }
 
   private BenchResult connectAndRun() throws IOException, InterruptedException {
-    checkStartIsAhead();
     Path historyFile = options.historyFile();
     try (Workload workload = openWorkload();
         ScheduledFaults faults =
@@ -80,6 +80,7 @@ public final class Bench {
                 FaultRunner.create(lab, options.faults(), options.seed(), progress),
                 Math.max(workload.getFirstOffsetUs(), options.warmUpS() * 1_000_000L));
         LabClients clients = LabClients.open(lab)) {
+      checkLateness(workload);
       progress.accept("connecting the clients");
       ClientTarget target =
           new ClientTarget(
@@ -87,7 +88,6 @@ public final class Bench {
       Map<Integer, TierlogClient> readerClients =
           connectClients(options.readerCount(), reader -> connectReader(clients, reader));
       TierlogClient statusClient = clients.configureDirectClient(0).createStatusClient();
-      checkStartIsAhead();
       try (HistoryWriter history = historyFile == null ? null : new HistoryWriter(historyFile)) {
         Instant start =
             Objects.requireNonNullElseGet(
@@ -120,6 +120,7 @@ public final class Bench {
       LabClients clients,
       @Nullable HistoryWriter history)
       throws IOException, InterruptedException {
+    boolean isLate = checkLateness(workload);
     TraceFile stageTrace = TraceFile.createForBench(lab.getRoot(), shard.index());
     RunStatistics statistics;
     try (Recorder recorder =
@@ -149,6 +150,10 @@ public final class Bench {
               recorder);
       faults.startFaults(clock);
       readerClients.forEach(readers::startReader);
+      if (isLate) {
+        progress.accept("joining the run %d ms late".formatted(clock.getNowUs() / 1000));
+        sender.skipOverdueRows();
+      }
       sender.sendRows(workload, shard, (long) (options.drainS() * 1e6));
       statistics = recorder.finishRun();
       statistics.recordReads(readers.finishReading());
@@ -217,14 +222,15 @@ public final class Bench {
     return clients.configureClient(reader % lab.getMemberCount()).setStreams(0, 0).connect();
   }
 
-  private void checkStartIsAhead() {
+  /** A generator that is ready after {@code --start-at} joins the run, unless that has ended. */
+  private boolean checkLateness(Workload workload) {
     Instant startAt = options.startAt();
-    Instant now = Instant.now();
+    long latenessMs = startAt == null ? 0 : Duration.between(startAt, Instant.now()).toMillis();
     Checks.checkArgument(
-        startAt == null || startAt.isAfter(now),
-        "--start-at is %s, but it is already %s; allow time to scan the trace and connect",
-        String.valueOf(startAt),
-        now);
+        latenessMs <= 0 || 1000 * latenessMs < workload.getLastOffsetUs(),
+        "--start-at is %s, so the run ended before this generator was ready",
+        String.valueOf(startAt));
+    return latenessMs > 0;
   }
 
   /** Leaves out the trace's path, which may differ between hosts. */

@@ -14,6 +14,8 @@ import org.zinnia.tierlog.lab.fault.FaultSelector;
  * @param outcomeLatencyMs until the certified outcome; absent unless the run waited for outcomes
  * @param inconsistentRetryCount retries whose receipt had another index than the first receipt
  * @param unansweredWarmUpCount rows of the warm-up without a receipt
+ * @param skippedCount rows after the warm-up that were due before a late generator had joined
+ * @param missingShards the shards whose results a merge lacked
  * @param failoverCount how often a client started to submit through another member's replica
  * @param faultErrors why a fault could not be applied or undone
  * @param windows the instructions that were scheduled in each 10 s window, if there were any
@@ -35,6 +37,8 @@ public record BenchResult(
     long unansweredRetryCount,
     long inconsistentRetryCount,
     long unansweredWarmUpCount,
+    long skippedCount,
+    List<Integer> missingShards,
     long readCount,
     long failoverCount,
     List<ResolvedFault> faults,
@@ -75,12 +79,15 @@ public record BenchResult(
   record ShardState(int index, int count, String run, RunStatistics.Snapshot statistics) {}
 
   /**
-   * Returns whether every instruction got a receipt, all its receipts agree, and no fault failed.
+   * Returns whether every instruction was sent and got a receipt, all its receipts agree, and no
+   * fault failed.
    */
   @JsonIgnore
   public boolean isSuccessful() {
     return savedCount == offeredCount
         && unansweredWarmUpCount == 0
+        && skippedCount == 0
+        && missingShards.isEmpty()
         && !lacksOutcomes()
         && inconsistentRetryCount == 0
         && faultErrors.isEmpty();

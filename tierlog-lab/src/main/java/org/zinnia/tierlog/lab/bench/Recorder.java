@@ -43,6 +43,8 @@ final class Recorder implements AutoCloseable {
   private record Outcomes(List<Attempt> attempts, long completedUs, @Nullable Throwable failure)
       implements Event {}
 
+  private record Skipped(long scheduledUs) implements Event {}
+
   private record End(long endUs) implements Event {}
 
   private final RunClock clock;
@@ -94,6 +96,10 @@ final class Recorder implements AutoCloseable {
     events.add(new Sent(attempt));
   }
 
+  void recordSkipped(TraceRow row) {
+    events.add(new Skipped(row.offsetUs()));
+  }
+
   /** Takes the time of the receipt, so the thread that verified it must make the call. */
   void recordResult(Attempt attempt, @Nullable Long index, @Nullable Throwable failure) {
     events.add(
@@ -131,6 +137,7 @@ final class Recorder implements AutoCloseable {
           LockSupport.parkNanos(POLL_INTERVAL_NS);
         }
         case Sent(Attempt attempt) -> processSent(attempt);
+        case Skipped(long scheduledUs) -> statistics.recordSkipped(scheduledUs);
         case Receipt receipt -> processReceipt(receipt);
         case Outcomes answer -> processOutcomes(answer);
         case Failure failure -> processFailure(failure);

@@ -27,6 +27,7 @@ final class RunStatistics {
       long answeredRetryCount,
       long inconsistentRetryCount,
       long unansweredWarmUpCount,
+      long skippedCount,
       long readCount,
       long failoverCount,
       List<BenchResult.Deposition> depositions) {}
@@ -46,6 +47,7 @@ final class RunStatistics {
   private final LatencyHistogram sendLag = new LatencyHistogram();
   private final CommitTimeline timeline = new CommitTimeline();
   private final List<BenchResult.Deposition> depositions = new ArrayList<>();
+  private final List<Integer> missingShards = new ArrayList<>();
   private long firstScheduledUs = Long.MAX_VALUE;
   private long lastReceiptUs;
 
@@ -56,6 +58,7 @@ final class RunStatistics {
   private long answeredRetryCount;
   private long inconsistentRetryCount;
   private long unansweredWarmUpCount;
+  private long skippedCount;
   private long readCount;
   private long failoverCount;
 
@@ -113,6 +116,10 @@ final class RunStatistics {
     }
   }
 
+  void recordSkipped(long scheduledUs) {
+    skippedCount += isWarmUp(scheduledUs) ? 0 : 1;
+  }
+
   void recordSendLag(long scheduledUs, long sentUs) {
     if (!isWarmUp(scheduledUs)) {
       sendLag.recordOffer();
@@ -135,6 +142,10 @@ final class RunStatistics {
 
   void recordFailovers(long count) {
     failoverCount += count;
+  }
+
+  void recordMissingShard(int index) {
+    missingShards.add(index);
   }
 
   void recordDepositions(List<BenchResult.Deposition> observed) {
@@ -167,6 +178,8 @@ final class RunStatistics {
         retryCount - answeredRetryCount,
         inconsistentRetryCount,
         unansweredWarmUpCount,
+        skippedCount,
+        List.copyOf(missingShards),
         readCount,
         failoverCount,
         faults,
@@ -195,6 +208,7 @@ final class RunStatistics {
         answeredRetryCount,
         inconsistentRetryCount,
         unansweredWarmUpCount,
+        skippedCount,
         readCount,
         failoverCount,
         List.copyOf(depositions));
@@ -216,6 +230,7 @@ final class RunStatistics {
     answeredRetryCount += snapshot.answeredRetryCount();
     inconsistentRetryCount += snapshot.inconsistentRetryCount();
     unansweredWarmUpCount += snapshot.unansweredWarmUpCount();
+    skippedCount += snapshot.skippedCount();
     readCount += snapshot.readCount();
     failoverCount += snapshot.failoverCount();
     depositions.addAll(snapshot.depositions());

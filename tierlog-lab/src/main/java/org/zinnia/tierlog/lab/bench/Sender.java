@@ -41,6 +41,7 @@ final class Sender {
 
   private final Map<Integer, Queue<Attempt>> backlogsByMember = new HashMap<>();
   private long nextBacklogPassUs;
+  private boolean isSkipping;
 
   Sender(LoadTarget target, PayloadSource payloads, RunClock clock, Recorder recorder) {
     this.target = target;
@@ -52,10 +53,22 @@ final class Sender {
         Runtime.getRuntime().maxMemory() / (HEAP_BYTES_PER_OUTSTANDING_ROW + payloadBytes);
   }
 
+  /**
+   * Leaves out the rows before the first that is not yet due. Sending them at once would charge the
+   * cluster with a burst, and with latency that only the generator has caused.
+   */
+  void skipOverdueRows() {
+    isSkipping = true;
+  }
+
   /** Returns once every row has a result, or {@code drainUs} after the last row. */
   void sendRows(Workload workload, Shard shard, long drainUs) throws InterruptedException {
     for (TraceRow row = workload.readRow(); row != null; row = workload.readRow()) {
-      if (shard.ownsId(row.member())) {
+      isSkipping = isSkipping && row.offsetUs() < clock.getNowUs();
+      if (shard.ownsId(row.member()) && isSkipping) {
+        new Attempt(row, 0, null).retainPayload(payloads);
+        recorder.recordSkipped(row);
+      } else if (shard.ownsId(row.member())) {
         sendRow(row, waitUntil(row.offsetUs()), workload.isRowRepeatedLater());
       }
     }

@@ -1,13 +1,13 @@
 package org.zinnia.tierlog.lab.bench;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.zinnia.tierlog.protocol.Checks;
 import org.zinnia.tierlog.protocol.json.Json;
@@ -19,9 +19,10 @@ public final class ShardMerger {
   private ShardMerger() {}
 
   /**
-   * Merges one result file per shard, in any order.
+   * Merges one result file per shard, in any order. The result names the missing shards. A
+   * generator that failed leaves an empty file, which counts as missing.
    *
-   * @throws IllegalArgumentException if a shard is missing, repeated or from another run
+   * @throws IllegalArgumentException if a shard is repeated or from another run
    */
   public static BenchResult mergeResults(List<Path> files) throws IOException {
     List<RunStatistics.Snapshot> snapshots = new ArrayList<>();
@@ -30,6 +31,9 @@ public final class ShardMerger {
     Map<Integer, Path> filesByShard = new HashMap<>();
     BenchResult.ShardState first = null;
     for (Path file : files) {
+      if (Files.size(file) == 0) {
+        continue;
+      }
       BenchResult result = Json.readFile(file, BenchResult.class);
       BenchResult.ShardState shard = result.shard();
       if (shard == null) {
@@ -39,7 +43,7 @@ public final class ShardMerger {
       Checks.checkArgument(
           shard.count() == first.count() && shard.run().equals(first.run()),
           "%s and %s are from different runs: %d shards of [%s], and %d shards of [%s]",
-          files.getFirst(),
+          String.valueOf(filesByShard.getOrDefault(first.index(), file)),
           file,
           first.count(),
           first.run(),
@@ -56,16 +60,14 @@ public final class ShardMerger {
       faults.addAll(result.faults());
       faultErrors.addAll(result.faultErrors());
     }
-    int shardCount = Objects.requireNonNull(first, "files is empty").count();
-    List<Integer> missingShards =
-        IntStream.range(0, shardCount)
-            .boxed()
-            .filter(index -> !filesByShard.containsKey(index))
-            .toList();
-    Checks.checkArgument(
-        missingShards.isEmpty(), "missing shards %s of %d", missingShards, shardCount);
+    if (first == null) {
+      throw new IllegalArgumentException("all of " + files + " are empty");
+    }
     RunStatistics statistics = new RunStatistics(snapshots.getFirst().warmUpS());
     snapshots.forEach(statistics::addSnapshot);
+    IntStream.range(0, first.count())
+        .filter(index -> !filesByShard.containsKey(index))
+        .forEach(statistics::recordMissingShard);
     faults.sort(Comparator.comparingLong(BenchResult.ResolvedFault::startUs));
     return statistics.createResult(faults, faultErrors, null);
   }

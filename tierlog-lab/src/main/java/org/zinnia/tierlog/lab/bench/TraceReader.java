@@ -1,5 +1,6 @@
 package org.zinnia.tierlog.lab.bench;
 
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -22,6 +23,10 @@ import tools.jackson.dataformat.csv.CsvMapper;
 final class TraceReader implements AutoCloseable {
   private static final List<String> COLUMNS =
       List.of("offset_us", "member", "payload_bytes", "key");
+  private static final int OFFSET = 0;
+  private static final int MEMBER = 1;
+  private static final int PAYLOAD_BYTES = 2;
+  private static final int KEY = 3;
   private static final int MAX_FIELDS = 1024;
   private static final int MAX_QUOTED_CHARS = 80;
   private static final CsvMapper MAPPER = new CsvMapper();
@@ -31,6 +36,10 @@ final class TraceReader implements AutoCloseable {
   private final JsonParser parser;
   private final List<String> fields = new ArrayList<>();
   private List<String> header = List.of();
+
+  /** The position in a row of each of {@link #COLUMNS}. */
+  private int[] positions = {};
+
   private long line = 1;
   private long previousOffsetUs;
 
@@ -79,6 +88,7 @@ final class TraceReader implements AutoCloseable {
 
   private void parseHeader() {
     header = fields.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+    positions = COLUMNS.stream().mapToInt(header::indexOf).toArray();
     for (String column : COLUMNS) {
       Checks.checkArgument(
           header.contains(column),
@@ -101,7 +111,7 @@ final class TraceReader implements AutoCloseable {
           fields.size(),
           header.size());
     }
-    long offsetUs = parseField("offset_us", 0, TraceRow.MAX_OFFSET_US);
+    long offsetUs = parseField(OFFSET, 0, TraceRow.MAX_OFFSET_US);
     if (offsetUs < previousOffsetUs) {
       throw new IllegalArgumentException(
           "offset_us is %d, less than the previous row's %d; sort the trace by offset_us"
@@ -110,16 +120,17 @@ final class TraceReader implements AutoCloseable {
     previousOffsetUs = offsetUs;
     return new TraceRow(
         offsetUs,
-        (int) parseField("member", 0, memberCount - 1),
-        (int) parseField("payload_bytes", TraceRow.MIN_PAYLOAD_BYTES, Limits.MAX_INSTRUCTION_BYTES),
-        parseField("key", Long.MIN_VALUE, Long.MAX_VALUE));
+        (int) parseField(MEMBER, 0, memberCount - 1),
+        (int) parseField(PAYLOAD_BYTES, TraceRow.MIN_PAYLOAD_BYTES, Limits.MAX_INSTRUCTION_BYTES),
+        parseField(KEY, Long.MIN_VALUE, Long.MAX_VALUE));
   }
 
-  private long parseField(String column, long minimum, long maximum) {
-    int position = header.indexOf(column);
+  private long parseField(int columnIndex, long minimum, long maximum) {
+    String column = COLUMNS.get(columnIndex);
+    int position = positions[columnIndex];
     String text = position < fields.size() ? fields.get(position) : "";
     try {
-      long value = parseInteger(text, !column.equals("key"));
+      long value = parseInteger(text, columnIndex != KEY);
       Checks.checkRange(column, value, minimum, maximum);
       return value;
     } catch (NumberFormatException | ArithmeticException e) {
@@ -137,6 +148,10 @@ final class TraceReader implements AutoCloseable {
    * writes an exponent, which would merge distinct keys.
    */
   private static long parseInteger(String text, boolean isRoundingAllowed) {
+    Long plainValue = Longs.tryParse(text);
+    if (plainValue != null) {
+      return plainValue;
+    }
     Checks.checkRange("field length", text.length(), 0, MAX_QUOTED_CHARS);
     BigDecimal value = new BigDecimal(text);
     Checks.checkArgument(

@@ -3,45 +3,53 @@ package org.zinnia.tierlog.lab.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.BitSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.lab.table.MappedIndex;
 import org.zinnia.tierlog.protocol.Checks;
 
 /**
- * A trace file, read twice. The first pass validates every row before any load is sent, and finds
- * the rows that a later row repeats. During the run, the heap holds one bit per row.
+ * A trace file, read twice. The first pass validates every row before any load is sent, and indexes
+ * the rows that may be retries: those whose key is not above all earlier keys of their member.
  */
 public final class TraceWorkload implements Workload {
-  private static final int MAX_ROWS = Integer.MAX_VALUE - 1;
+  /** By member and key, the number of the last row that may be a retry. */
+  private final MappedIndex lastRetries = new MappedIndex();
 
-  private final BitSet repeatedRows = new BitSet();
   private final TraceReader reader;
   private long firstOffsetUs;
   private long lastOffsetUs;
-  private int rowNumber = -1;
+  private long rowNumber = -1;
+  private @Nullable TraceRow currentRow;
 
   public TraceWorkload(Path file, int memberCount) throws IOException {
     Checks.checkArgument(
         Files.isRegularFile(file), "trace %s does not exist or is not a regular file", file);
-    scanRows(file, memberCount);
-    reader = new TraceReader(file, memberCount);
+    try {
+      scanRows(file, memberCount);
+      reader = new TraceReader(file, memberCount);
+    } catch (IOException | RuntimeException e) {
+      lastRetries.close();
+      throw e;
+    }
   }
 
   private void scanRows(Path file, int memberCount) throws IOException {
-    int rowCount = 0;
-    try (TraceReader scanner = new TraceReader(file, memberCount);
-        MappedIndex latestRows = new MappedIndex()) {
+    long rowCount = 0;
+    long[] highestKeys = new long[memberCount];
+    Arrays.fill(highestKeys, Long.MIN_VALUE);
+    try (TraceReader scanner = new TraceReader(file, memberCount)) {
       for (TraceRow row = scanner.readRow(); row != null; row = scanner.readRow()) {
         if (rowCount == 0) {
           firstOffsetUs = row.offsetUs();
         }
         lastOffsetUs = row.offsetUs();
-        long previousRow = latestRows.putRow(row.member(), row.key(), rowCount++);
-        if (previousRow != MappedIndex.ABSENT) {
-          repeatedRows.set((int) previousRow);
+        if (row.key() > highestKeys[row.member()]) {
+          highestKeys[row.member()] = row.key();
+        } else {
+          lastRetries.putRow(row.member(), row.key(), rowCount);
         }
-        Checks.checkRange("number of trace rows", rowCount, 0, MAX_ROWS);
+        rowCount++;
       }
     }
     Checks.checkArgument(rowCount > 0, "trace %s has no rows", file);
@@ -50,12 +58,14 @@ public final class TraceWorkload implements Workload {
   @Override
   public @Nullable TraceRow readRow() {
     rowNumber++;
-    return reader.readRow();
+    currentRow = reader.readRow();
+    return currentRow;
   }
 
   @Override
   public boolean isRowRepeatedLater() {
-    return repeatedRows.get(rowNumber);
+    return currentRow != null
+        && lastRetries.getRow(currentRow.member(), currentRow.key()) > rowNumber;
   }
 
   @Override
@@ -71,5 +81,6 @@ public final class TraceWorkload implements Workload {
   @Override
   public void close() {
     reader.close();
+    lastRetries.close();
   }
 }

@@ -26,6 +26,9 @@ public final class FaultRunner implements AutoCloseable {
   /** With several hosts, every host has read the roles this long before any of them acts. */
   private static final long RESOLUTION_LEAD_NS = 1_000_000_000;
 
+  /** A fault that starts at most this late still lasts for its whole duration. */
+  private static final long MAX_LATENESS_NS = 500_000_000;
+
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -153,25 +156,35 @@ public final class FaultRunner implements AutoCloseable {
   }
 
   private void startFaults(long startNs) {
+    long joinNs = System.nanoTime();
     SelectorResolver resolver =
         new SelectorResolver(
             lab.getMemberCount(), lab.hasSeveralHosts(), seed, new LabObserver(lab)::readRoles);
     try (ExecutorService workers = Executors.newCachedThreadPool()) {
       for (Fault fault : faults) {
         long dueNs = startNs + convertToNs(fault.atS());
+        // A host that joins late ends each fault when the other hosts do.
+        long missedNs = joinNs - dueNs > MAX_LATENESS_NS ? joinNs - dueNs : 0;
+        long durationNs = convertToNs(fault.durationS()) - missedNs;
+        if (durationNs < 0) {
+          progress.accept(
+              "%s at %s s is skipped, because it has ended".formatted(fault.action(), fault.atS()));
+          continue;
+        }
         runStep(
             fault,
             () -> {
               if (waitUntilDue(dueNs - (lab.hasSeveralHosts() ? RESOLUTION_LEAD_NS : 0))) {
                 List<Integer> members = resolver.resolveSelector(fault.selector());
-                workers.execute(() -> runStep(fault, () -> runFault(fault, members, startNs)));
+                workers.execute(
+                    () -> runStep(fault, () -> runFault(fault, members, startNs, durationNs)));
               }
             });
       }
     }
   }
 
-  private void runFault(Fault fault, List<Integer> members, long startNs)
+  private void runFault(Fault fault, List<Integer> members, long startNs, long durationNs)
       throws InterruptedException {
     FaultInjector injector =
         new FaultInjector(
@@ -190,7 +203,7 @@ public final class FaultRunner implements AutoCloseable {
         fault,
         () -> {
           injector.applyFault();
-          finishRequested.await(convertToNs(fault.durationS()), TimeUnit.NANOSECONDS);
+          finishRequested.await(durationNs, TimeUnit.NANOSECONDS);
         });
     runStep(fault, injector::undoFault);
     appliedFaults.add(

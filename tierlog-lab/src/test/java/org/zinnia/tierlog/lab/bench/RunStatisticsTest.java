@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -120,11 +121,23 @@ class RunStatisticsTest {
   }
 
   @Test
-  void mergingRejectsMissingRepeatedAndForeignShards() throws IOException {
+  void mergingKeepsThePresentShardsAndFailsWithTheNamesOfTheOthers() throws IOException {
+    recordInstruction(statistics, 1, 0, 1000);
+    Path emptyFile = Files.createFile(directory.resolve("failed.json"));
+
+    BenchResult result =
+        ShardMerger.mergeResults(List.of(emptyFile, writeShard(statistics, 1, 3, "run")));
+
+    assertThat(result.savedCount()).isEqualTo(1);
+    assertThat(result.missingShards()).containsExactly(0, 2);
+    assertThat(result.isSuccessful()).isFalse();
+  }
+
+  @Test
+  void mergingRejectsRepeatedAndForeignShards() throws IOException {
     Path first = writeShard(statistics, 0, 2, "run");
     Path foreign = writeShard(statistics, 1, 2, "other");
     Map.of(
-            List.of(first), "missing shards [1] of 2",
             List.of(first, first), "both hold shard 0",
             List.of(first, foreign), "are from different runs")
         .forEach(

@@ -33,6 +33,7 @@ class SenderTest {
 
   @TempDir Path directory;
   private OutcomeSource outcomes;
+  private long latenessNs;
 
   @Test
   void aRepeatedKeyIsARetryOfTheSameInstruction() throws Exception {
@@ -165,6 +166,17 @@ class SenderTest {
     assertThat(result.isSuccessful()).isFalse();
   }
 
+  @Test
+  void aLateGeneratorSkipsTheOverdueRowsAndSendsTheRest() throws Exception {
+    latenessNs = 60_000_000_000L;
+
+    BenchResult result = sendTrace(60_000_000, "0,0,400,1", "59000000,1,400,1", "65000000,0,400,1");
+
+    assertThat(result.skippedCount()).isEqualTo(2);
+    assertThat(result.savedCount()).isEqualTo(1);
+    assertThat(result.isSuccessful()).isFalse();
+  }
+
   private BenchResult sendTrace(long drainUs, String... rows) throws Exception {
     Path trace =
         Files.writeString(
@@ -174,7 +186,7 @@ class SenderTest {
   }
 
   private BenchResult sendRows(Workload workload, Shard shard, long drainUs) throws Exception {
-    RunClock clock = new RunClock(System.nanoTime());
+    RunClock clock = new RunClock(System.nanoTime() - latenessNs);
     try (workload;
         HistoryWriter history = new HistoryWriter(getHistoryFile());
         Recorder recorder =
@@ -186,7 +198,11 @@ class SenderTest {
                 history,
                 TraceFile.createForBench(directory, 0),
                 _ -> {})) {
-      new Sender(log, payloads, clock, recorder).sendRows(workload, shard, drainUs);
+      Sender sender = new Sender(log, payloads, clock, recorder);
+      if (latenessNs > 0) {
+        sender.skipOverdueRows();
+      }
+      sender.sendRows(workload, shard, drainUs);
       return recorder.finishRun().createResult(List.of(), List.of(), null);
     }
   }

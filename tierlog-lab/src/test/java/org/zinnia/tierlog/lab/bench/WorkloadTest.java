@@ -117,12 +117,15 @@ class WorkloadTest {
   @Test
   void aTraceMarksTheRowsThatALaterRowRepeats() throws IOException {
     List<Boolean> marks = new ArrayList<>();
-    try (Workload trace = openTrace(HEADER + "1,0,128,7\n2,1,128,7\n3,0,128,7\n4,0,128,7\n")) {
+    try (Workload trace =
+        openTrace(
+            HEADER
+                + "1,0,128,7\n2,1,128,7\n3,0,128,7\n4,0,128,7\n5,0,128,2\n6,0,128,3\n7,0,128,2\n")) {
       while (trace.readRow() != null) {
         marks.add(trace.isRowRepeatedLater());
       }
     }
-    assertThat(marks).containsExactly(true, false, true, false);
+    assertThat(marks).containsExactly(true, false, true, false, true, false, false);
   }
 
   @ParameterizedTest
