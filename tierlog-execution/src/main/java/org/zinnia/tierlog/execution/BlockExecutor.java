@@ -115,7 +115,7 @@ public final class BlockExecutor {
 
   /**
    * Executes the next committed block, and returns false if there is none. The listener receives a
-   * summary at each height that is divisible by {@link StateSummary#INTERVAL_BLOCKS}. The first
+   * summary at each height that {@link ExecutionState#isSummaryDue} accepts. The first
    * call restores the stored snapshot, and reports its summary first.
    *
    * @throws IllegalStateException if the block certifies another state than this replica computed

@@ -39,15 +39,10 @@ public final class ExecutionState {
   /** A block's outcome codes, and their leaf in the outcome accumulator. */
   public record HashedOutcomes(Bytes codes, Hash leaf) {}
 
-  /** A summary hashes every page that has changed, which is costly only after large blocks. */
-  private static final int LARGE_BLOCK_INSTRUCTIONS = 1000;
-
-  private static final int MAX_SUMMARY_INTERVAL_BLOCKS = 3 * StateSummary.INTERVAL_BLOCKS;
-
   private final StateMachine machine;
   private Configuration configuration;
   private long logSize;
-  private boolean isSummaryDeferred;
+  private int summaryIntervalBlocks = StateSummary.INTERVAL_BLOCKS;
   private List<FeedLeaf> events = List.of();
   private List<RetroactiveUpgrade> upgrades = List.of();
   private MerkleAccumulator outcomes = MerkleAccumulator.EMPTY;
@@ -77,12 +72,10 @@ public final class ExecutionState {
 
   /**
    * Returns whether a checkpoint can certify the state after the last executed block, which is at
-   * {@code height}. Large blocks that outrun the certification of their states share summaries.
+   * {@code height}. 
    */
   public boolean isSummaryDue(long height) {
-    return height % (isSummaryDeferred ? MAX_SUMMARY_INTERVAL_BLOCKS : StateSummary.INTERVAL_BLOCKS)
-            == 0
-        && upgrades.stream().noneMatch(upgrade -> upgrade.excludesState(height));
+    return height % summaryIntervalBlocks == 0 && upgrades.stream().noneMatch(upgrade -> upgrade.excludesState(height));
   }
 
   /**
@@ -103,11 +96,8 @@ public final class ExecutionState {
     Checks.checkState(
         logSize == endIndex, "the block has runs up to index %d, expected %d", logSize, endIndex);
     machine.endBlock();
-    isSummaryDeferred =
-        configuration.version() >= ProtocolVersion.APPLICATIONS
-            && codes.length >= LARGE_BLOCK_INSTRUCTIONS
-            && checkpoint.executedHeight() < checkpoint.height() - StateSummary.INTERVAL_BLOCKS;
-    for (ConfigurationChange change : checkpoint.listChanges()) {
+    summaryIntervalBlocks = StateSummary.computeIntervalBlocks(configuration.version(), checkpoint, codes.length);
+for (ConfigurationChange change : checkpoint.listChanges()) {
       configuration = configuration.applyBoundaryChange(change, checkpoint);
       if (change instanceof GovernanceRecord) {
         streams = streams.extendTo(configuration.memberships().size());

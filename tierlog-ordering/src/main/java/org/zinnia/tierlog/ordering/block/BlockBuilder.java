@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
+import org.zinnia.tierlog.protocol.log.StateSummary;
+import org.zinnia.tierlog.core.port.StoredRun;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -138,7 +140,7 @@ final class BlockBuilder {
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {
     LaneEvidence evidence = evidencePool.findUnrecorded(parent.log().cut());
     List<LaneTip> cut = selectCut(rules.skipLanes(parent, evidence));
-    if (!isDue && evidence == null && !ordersBundles(parent, cut)) {
+    if (!isDue && evidence == null && !ordersBundles(parent, cut) && !advancesOutcomes(parent)) {
       return null;
     }
     Map.Entry<Long, Hash> state = selectState(parent);
@@ -175,6 +177,24 @@ final class BlockBuilder {
                     .getChain()
                     .hasContent(
                         parent.log().cut().get(lane).batch().height(), cut.get(lane).batch()));
+  }
+
+  /**
+   * Returns whether clients wait for a child of {@code parent} even if it orders nothing: it certifies
+   * new outcomes, or has the summary that a large parent lacks.
+   */
+  private boolean advancesOutcomes(HeldBlock parent) {
+    Checkpoint previous = parent.checkpoint();
+    long outcomeHeight = executedStates.findOutcomeHeightAbove(previous.executedHeight());
+    List<StoredRun> runs = parent.log().runs();
+    return (outcomeHeight <= previous.height() && outcomeHeight <= selectState(parent).getKey())
+        || (!runs.isEmpty()
+            && previous.height()
+                    % StateSummary.computeIntervalBlocks(
+                        epoch.getConfiguration().version(),
+                        previous,
+                        previous.logSize() - runs.getFirst().run().firstIndex())
+                != 0);
   }
 
   /**

@@ -1,4 +1,7 @@
 package org.zinnia.tierlog.ordering.block;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,6 +18,10 @@ import org.zinnia.tierlog.protocol.log.StateSummary;
 public final class ExecutedStates {
   private final NavigableMap<Long, Hash> digestsByHeight = new TreeMap<>();
   private final NavigableMap<Long, Long> timestampsMsByHeight = new TreeMap<>();
+  /** The heights in {@link #digestsByHeight} whose states have more outcomes than the one before. */
+  private final NavigableSet<Long> outcomeHeights = new TreeSet<>();
+
+  private long executedLogSize;
   private long executedHeight;
   private long certifiedHeight;
 
@@ -44,6 +51,10 @@ public final class ExecutedStates {
     executedHeight = summary.block().height();
     if (executedHeight > certifiedHeight && executedHeight >= minValidHeight) {
       digestsByHeight.put(executedHeight, summary.computeDigest());
+      if (summary.logSize() > executedLogSize) {
+        outcomeHeights.add(executedHeight);
+      }
+      executedLogSize = summary.logSize();
     }
   }
 
@@ -52,6 +63,7 @@ public final class ExecutedStates {
     timestampsMsByHeight.headMap(checkpoint.height() - BlockRules.MAX_EXECUTION_LAG_BLOCKS).clear();
     certifiedHeight = checkpoint.executedHeight();
     digestsByHeight.headMap(certifiedHeight, true).clear();
+outcomeHeights.headSet(certifiedHeight, true).clear();
     if (RetroactiveUpgrade.findIn(checkpoint) != null) {
       minValidHeight = checkpoint.height();
       digestsByHeight.headMap(minValidHeight).clear();
@@ -70,6 +82,13 @@ public final class ExecutedStates {
   boolean hasExecuted(long height) {
     return digestsByHeight.containsKey(height)
         || (resumedHeight <= height && height <= executedHeight);
+  }
+
+  /**
+   * Returns the first uncertified state above {@code height} that adds outcomes, or {@link Long#MAX_VALUE}.
+   */
+  long findOutcomeHeightAbove(long height) {
+    return Objects.requireNonNullElse(outcomeHeights.higher(height), Long.MAX_VALUE);
   }
 
   /** Returns the log time that the recent committed blocks above {@code height} span. */

@@ -47,14 +47,19 @@ final class StatusReporter {
     report(link, epoch.getParameters().blockIntervalMs() * 5 / 4);
   }
 
-  void poll(LeaderLink link) {
+  /** Reports new outcomes at once unless {@code isVoteExpected}, since clients wait for them. */
+  void poll(LeaderLink link, boolean isVoteExpected) {
     if (reported == null
         || !link.getView().equals(reportedView)
-        || (nextReport.hasExpired()
-            && !link.isAwaitingFirstProposal()
-            && (isRepeatRequested || !getLaneStatuses().equals(reported.lanes())))) {
-      report(link, epoch.getParameters().blockIntervalMs());
+        || (!link.isAwaitingFirstProposal() && isReportDue(reported, isVoteExpected))) {
+report(link, epoch.getParameters().blockIntervalMs());
     }
+  }
+
+  private boolean isReportDue(OrderingMessage.Status last, boolean isVoteExpected) {
+    boolean hasNewOutcomes = executedStates.findOutcomeHeightAbove(last.executedHeight()) != Long.MAX_VALUE;
+    return (hasNewOutcomes && !isVoteExpected)
+        || (nextReport.hasExpired() && (isRepeatRequested || hasNewOutcomes || !getLaneStatuses().equals(last.lanes())));
   }
 
   private List<LaneStatus> getLaneStatuses() {

@@ -487,7 +487,7 @@ public final class TopLayer extends TierHost {
     overdueWork = pollMonitor();
     engine.poll();
     if (!isCatchingUp()) {
-      reporter.poll(getLink());
+      reporter.poll(getLink(), chain.getHeldHeight() > chain.getRoot().height());
       probe.poll(getLink());
     }
     getLink().poll();

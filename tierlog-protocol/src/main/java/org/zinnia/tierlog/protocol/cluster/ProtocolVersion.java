@@ -105,6 +105,9 @@ public final class ProtocolVersion {
    */
   public static final int ENCRYPTED_RECORDS = 6;
 
+  /** From this version on, the state after each small block can be certified. */
+  public static final int BLOCK_SUMMARIES = 6;
+
   /** The highest version that this build runs, and that of a cluster that it founds. */
   public static final int LATEST = 6;
 
