@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 import org.zinnia.tierlog.protocol.agreement.VoteStatement;
 import org.zinnia.tierlog.protocol.crypto.AggregateSignature;
 
-/** A lane leader's collection of the commit votes for its certified proposals. */
+/** A leader's collection of the commit votes for its certified proposals. */
 final class CommitVotes {
   private final EngineConfig config;
   private final Peers peers;
@@ -49,12 +49,12 @@ final class CommitVotes {
   }
 
   /** Collects a commit vote, and returns the certificate that it completes. */
-  @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote) {
+  @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote, boolean isForwarded) {
     Request request = requests.get(vote.statement().proposal().height());
     if (request == null || !request.statement().equals(vote.statement())) {
       return null;
     }
-    AggregateSignature signature = request.votes().addShare(member, vote.signature());
+    AggregateSignature signature = request.votes().addShare(member, vote.signature(), isForwarded);
     return signature == null ? null : new QuorumCertificate(request.statement(), signature);
   }
 

@@ -247,8 +247,8 @@ public final class Engine {
           case Propose(Proposal proposal, _) ->
               proposal.getView().isAbove(getView()) && certificates.isUsable(proposal.getView());
           case Heartbeat(QuorumCertificate certificate) ->
-              certificate.isAbove(getHighestCertificate());
-          default -> false;
+              certificate.isAbove(getHighestCertificate()) || certificates.isNewCommit(certificate);
+ default -> false;
         };
   }
 
@@ -279,7 +279,7 @@ public final class Engine {
       return false;
     }
     ViewCertificate viewCertificate = message.viewCertificate();
-    if (config.usesCommitVotes() && !justify.isAbove(safety.getState().lock())) {
+    if (!config.isTopLayer() && !justify.isAbove(safety.getState().lock())) {
       // It cannot become the lock, and nothing else trusts the signature in a batch's header.
       justify = peers.selectVerifiedEquivalent(justify);
     }
@@ -452,8 +452,7 @@ public final class Engine {
       noteLeaderAlive();
     }
     // A collector's certificate may have other signers than the leader's.
-    if (config.usesCommitVotes()
-        && heartbeat.highest().statement().equals(getHighestCertificate().statement())
+    if (heartbeat.highest().statement().equals(getHighestCertificate().statement())
         && getHighestCertificate().getProposal().height() > certificates.getCommittedHeight()) {
       voter.sendCommitVote(getHighestCertificate());
     }

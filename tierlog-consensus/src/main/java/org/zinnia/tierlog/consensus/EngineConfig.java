@@ -33,14 +33,9 @@ public record EngineConfig(
 
   /**
    * Returns true for a lane, whose leader sends heartbeats when it has no work. Tier 2's leader
-   * always commits, and announces each commit at once.
+   * proposes empty blocks instead.
    */
   boolean mayIdle() {
-    return !isTopLayer();
-  }
-
-  /** Returns true for a lane, whose next proposal may be too large to wait for. */
-  boolean usesCommitVotes() {
     return !isTopLayer();
   }
 
@@ -116,15 +111,6 @@ public record EngineConfig(
   }
 
   /**
-   * Returns for how long after a proposal its certificate is worth an empty proposal. Packed
-   * replicas are bound by their total work, and not by the leader's.
-   */
-  int computeEarlyCommitMs(int intervalMs) {
-    return intervalMs * 2 / 3
-        - (Parameters.isPackedInterval(proposalIntervalMs) ? 0 : getFanOutMs() / 2);
-  }
-
-  /**
    * Returns how long the leader waits for a vote before it repeats a proposal that it has repeated
    * {@code retransmissionCount} times. A repeat bypasses the hubs, and so delays the votes too.
    */
@@ -134,7 +120,7 @@ public record EngineConfig(
         : baseTimeoutMs() / 2;
   }
 
-  private boolean isTopLayer() {
+  boolean isTopLayer() {
     return validators.getEngine().isTopLayer();
   }
 

@@ -29,12 +29,6 @@ public interface EngineHost extends RecoveryHost {
    */
   @Nullable Payload createPayload(ProposalRef parent, boolean isRequired);
 
-  /**
-   * Returns a payload that orders nothing, for a proposal that only commits its parent, or null if
-   * none fits.
-   */
-  @Nullable Payload createEmptyPayload(ProposalRef parent);
-
   /** Adds the proposal that carries the last created payload to the chain, before it is sent. */
   void addOwnProposal(Proposal proposal);
 
@@ -43,7 +37,7 @@ public interface EngineHost extends RecoveryHost {
     return true;
   }
 
-  /** Reports that a vote is being sent to the leader. */
+  /** Reports that a vote or a commit vote is being sent to the leader. */
   default void onVoteSent(EngineMessage.Vote vote) {}
 
   /** Reports that this validator has begun to send a timeout vote about {@code round}. */

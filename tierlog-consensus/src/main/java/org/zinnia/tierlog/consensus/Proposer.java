@@ -62,14 +62,10 @@ final class Proposer {
   /** The number of retransmissions since the last certificate. */
   private int retransmissionCount;
 
-  /** Whether {@code justify} commits a block, and has not been sent. */
-  private boolean isAnnouncementDue;
-
   private record Uncertified(
       EngineMessage.Propose message,
       VoteStatement statement,
-      SignatureCollector votes,
-      long proposedAtMs) {}
+      SignatureCollector votes) {}
 
   Proposer(
       EngineConfig config,
@@ -112,7 +108,7 @@ final class Proposer {
   /** Collects a vote, and returns the certificate that it completes. */
   @Nullable QuorumCertificate onVote(int member, EngineMessage.Vote vote, boolean isForwarded) {
     if (vote.statement().isCommitVote()) {
-      return onCommitVote(member, vote);
+      return onCommitVote(member, vote, isForwarded);
     }
     long height = vote.statement().proposal().height();
     Uncertified pending = uncertified.get(height);
@@ -123,17 +119,14 @@ final class Proposer {
     if (!vote.getEngine().isTopLayer()) {
       uplinkRate.onVote(member, height, pending.message().proposal().getBatch().byteCount());
     }
-    AggregateSignature signature =
-        isForwarded
-            ? pending.votes().addForwardedShare(member, vote.signature())
-            : pending.votes().addShare(member, vote.signature());
-    if (signature == null) {
+    AggregateSignature signature = pending.votes().addShare(member, vote.signature(), isForwarded);
+if (signature == null) {
       return null;
     }
     justify = new QuorumCertificate(pending.statement(), signature);
     viewCertificate = null;
     uncertified.headMap(height, true).clear();
-    pacer.onCertificate(pending.proposedAtMs());
+    
     clock.getTracer().traceStep(ProposalTracer.Step.CERTIFIED, pending.message().proposal());
     retransmissionCount = 0;
     nextRetransmission.restart(config.computeRetransmissionMs(0));
@@ -141,21 +134,14 @@ final class Proposer {
       recordCommit(justify);
     }
 
-    if (config.usesCommitVotes() && committedHeight < contentHeight) {
-      commitVotes.onRequested(height);
-    }
-    // No proposal follows the commit of a boundary.
-    if (config.usesCommitVotes()
-        || pending.message().proposal().getBlock().checkpoint().isBoundary()) {
-      sendHeartbeat(justify);
-    } else {
-      isAnnouncementDue = justify.isCommit();
-    }
-    return justify;
+    if (committedHeight < contentHeight) {
+commitVotes.onRequested(height);
+}
+sendHeartbeat(justify);
+return justify;
   }
 
-  private @Nullable QuorumCertificate onCommitVote(int member, EngineMessage.Vote vote) {
-    QuorumCertificate commit = commitVotes.onVote(member, vote);
+  private @Nullable QuorumCertificate onCommitVote(int member, EngineMessage.Vote vote, boolean isForwarded) { QuorumCertificate commit = commitVotes.onVote(member, vote, isForwarded);
     if (commit == null) {
       return null;
     }
@@ -197,10 +183,6 @@ final class Proposer {
         && chain.holds(tip)) {
       tryPropose();
     }
-    if (isAnnouncementDue) {
-      isAnnouncementDue = false;
-      sendHeartbeat(justify);
-    }
     if (uncertified.isEmpty()) {
       if (config.mayIdle() && justify.getView().equals(view) && nextHeartbeat.hasExpired()) {
         sendHeartbeat(justify);
@@ -221,33 +203,18 @@ final class Proposer {
     contentHeights.headSet(coveredHeight, true).clear();
     boolean isCommitOwed =
         contentHeights.floor(justify.getProposal().height()) != null && !commitVotes.isPending();
-    if (pacer.isProposalDue(uncertified.size())) {
-      traceBuildStart();
-      Payload payload =
-          host.createPayload(
-              tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
-      if (payload != null) {
-        pacer.onProposal();
-        propose(payload, nonces.takeAll());
-      }
-    } else if (isCommitOwed && uncertified.isEmpty() && pacer.isEmptyProposalDue()) {
-      traceBuildStart();
-      Payload payload = host.createEmptyPayload(tip);
-      if (payload != null) {
-        pacer.onEmptyProposal();
-        propose(payload, List.of());
-      }
-    }
-  }
+    if (!pacer.isProposalDue(uncertified.size())) {
+return;
+}
+clock.getTracer().traceStep(ProposalTracer.Step.BUILD_STARTED, config.validators().getEngine(), tip.height() + 1);
+Payload payload = host.createPayload(tip, isCommitOwed || tip.height() < contentHeight || !nonces.isEmpty());
+if (payload != null) {
+pacer.onProposal();
+propose(payload, nonces.takeAll());
+}
+}
 
-  private void traceBuildStart() {
-    clock
-        .getTracer()
-        .traceStep(
-            ProposalTracer.Step.BUILD_STARTED, config.validators().getEngine(), tip.height() + 1);
-  }
-
-  private void propose(Payload payload, List<Nonce> proposedNonces) {
+private void propose(Payload payload, List<Nonce> proposedNonces) {
     Proposal proposal = new Proposal(view, tip, justify, proposedNonces, payload);
     EngineMessage.Propose message = new EngineMessage.Propose(proposal, viewCertificate);
     VoteStatement statement = proposal.createVoteStatement();
@@ -255,9 +222,9 @@ final class Proposer {
       nextRetransmission.restart(config.computeRetransmissionMs(0));
     }
     tip = proposal.getRef();
-    isAnnouncementDue = false;
     coveredHeight = justify.getProposal().height();
-    if (proposal.needsCommit()) {
+    // A block without batches may still certify outcomes.
+if (proposal.needsCommit() || config.isTopLayer()) {
       contentHeight = tip.height();
       contentHeights.add(contentHeight);
     }
@@ -266,9 +233,8 @@ final class Proposer {
         new Uncertified(
             message,
             statement,
-            new SignatureCollector(config.validators(), peers, statement),
-            clock.getNowMs()));
-    if (config.usesCommitVotes() && committedHeight < contentHeight) {
+            new SignatureCollector(config.validators(), peers, statement)));
+    if (committedHeight < contentHeight) {
       commitVotes.addProposal(statement);
     }
     host.addOwnProposal(proposal);

@@ -67,9 +67,9 @@ final class SignatureCollector {
     return shares.size() >= threshold ? validators.aggregate(shares) : null;
   }
 
-  /** Like {@link #addShare}, but an invalid share is not held against {@code member}. */
-  @Nullable AggregateSignature addForwardedShare(int member, Bytes signature) {
-    if (!hasShare(member)) {
+  /** Does the same, but does not hold an invalid share against {@code member} if it was forwarded. */
+  @Nullable AggregateSignature addShare(int member, Bytes signature, boolean isForwarded) {
+    if (isForwarded && !hasShare(member)) {
       forwardedMembers.add(member);
     }
     return addShare(member, signature);

@@ -95,7 +95,10 @@ final class Voter {
   /** Answers the announcement of a verified certificate. */
   void sendCommitVote(QuorumCertificate certificate) {
     if (recovery.isRecovered()) {
-      safety.tryCommitVote(certificate, vote -> peers.send(leader, vote));
+      safety.tryCommitVote(certificate, vote -> {
+peers.send(leader, vote);
+host.onVoteSent(vote);
+});
     }
   }
 

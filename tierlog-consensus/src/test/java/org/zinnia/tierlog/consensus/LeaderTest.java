@@ -107,7 +107,7 @@ class LeaderTest {
   }
 
   @Test
-  void onlyALaneCommitsWithoutAFurtherProposal() {
+  void commitsWithoutAFurtherProposal() {
     Propose proposal = takeProposal();
     VoteStatement commitVote = proposal.proposal().createVoteStatement().toCommitVote();
     correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, proposal)));
@@ -119,7 +119,7 @@ class LeaderTest {
 
     assertThat(host.takeSent(Propose.class)).isEmpty();
     assertThat(host.commits)
-        .hasSize(fixture.config.usesCommitVotes() ? 1 : 0)
+        .hasSize(1)
         .allMatch(commit -> commit.commits(proposal.proposal().getRef()))
         .allMatch(fixture.validators::verifyCertificate);
   }
@@ -132,22 +132,20 @@ class LeaderTest {
   }
 
   @Test
-  void withoutAQueueABatchIsEarlyAndTheFirstBlockAlsoAwaitsItsCertificate() {
+  void withoutAQueueAProposalFollowsTheShortestIntervalAndAwaitsNoCertificate() {
     fixture.clock.setQueueDelayUs(0);
     fixture.pollUntilIdle();
     Propose first = takeProposal();
-    boolean isLane = fixture.config.usesCommitVotes();
+
     fixture.runFor(fixture.config.getMinProposalIntervalMs() - 1);
     assertThat(host.takeSent(Propose.class)).isEmpty();
-
     fixture.runFor(1);
-    assertThat(host.takeSent(Propose.class)).hasSize(isLane ? 1 : 0);
-
+    assertThat(host.takeSent(Propose.class)).hasSize(1);
     correctMembers.forEach(member -> fixture.deliver(member, fixture.createVote(member, first)));
-    assertThat(host.takeSent(Propose.class)).hasSize(isLane ? 0 : 1);
-  }
+    assertThat(host.takeSent(Propose.class)).isEmpty();
+}
 
-  @ParameterizedTest
+@ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLateCertificateEndsTheIntervalOnlyWithoutAQueue(boolean hasQueue) {
     fixture.clock.setQueueDelayUs(hasQueue ? StepClock.BUSY_QUEUE_DELAY_US : 0);

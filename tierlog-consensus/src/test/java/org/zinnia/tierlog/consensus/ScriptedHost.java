@@ -101,11 +101,6 @@ final class ScriptedHost implements EngineHost, Chain {
   }
 
   @Override
-  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
-    return null;
-  }
-
-  @Override
   public @Nullable Payload createPayload(ProposalRef parent, boolean isRequired) {
     return payloads.get();
   }

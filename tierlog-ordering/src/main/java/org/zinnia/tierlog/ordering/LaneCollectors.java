@@ -52,11 +52,11 @@ final class LaneCollectors {
   }
 
   void onVote(int sender, EngineMessage.Vote vote) {
-    if (collector == null) {
+    if (collector == null || vote.statement().isCommitVote()) {
       return;
     }
     QuorumCertificate certificate =
-        collector.addVote(sender, sender, vote, engine.getHighestCertificate());
+        collector.addVote(sender, sender, vote, engine.getHighestCertificate().getProposal().height());
     if (certificate != null) {
       EngineMessage announcement = new EngineMessage.Heartbeat(certificate);
       outbox.multicast(

@@ -208,8 +208,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
     return proposedBody.getBatch();
   }
 
-  @Override
-  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
+  private @Nullable Payload createEmptyPayload(ProposalRef parent) {
     // Empty batches are exempt from the leader's windows.
     if (!mayPropose(parent, 0)) {
       return null;
@@ -244,7 +243,7 @@ public final class LaneValidator extends TierHost implements LaneVoter {
   @Override
   public void onVoteSent(EngineMessage.Vote vote) {
     Proposal batch = lane.getChain().getProposal(vote.statement().proposal());
-    if (batch != null && batch.needsCommit()) {
+    if (batch != null && batch.needsCommit() && !vote.statement().isCommitVote()) {
       getCollectors().sendCopies(vote);
     }
   }

@@ -96,13 +96,13 @@ public final class RegionCollector {
    * Takes a vote that {@code sender} attributes to {@code member}, and returns the verified
    * certificate that it completes.
    *
-   * @param highest the highest certificate that this replica has
+   * @param certifiedHeight the height up to which this replica needs no such certificate
    */
   public @Nullable QuorumCertificate addVote(
-      int sender, int member, EngineMessage.Vote vote, QuorumCertificate highest) {
+      int sender, int member, EngineMessage.Vote vote, long certifiedHeight) {
     VoteStatement statement = vote.statement();
     long height = statement.proposal().height();
-    long certifiedHeight = highest.getProposal().height();
+    
     if (!validators.contains(sender) || !validators.contains(member)) {
       return null;
     }

@@ -90,7 +90,7 @@ final class BlockBuilder {
    * no empty one is due.
    */
   @Nullable Block createBlock(HeldBlock parent, View view, boolean isRequired) {
-    if (!canSelectTimestamp(parent)) {
+    if (!parent.endsEpoch(epoch) && !clockMonitor.isClockTrusted()) {
       return null;
     }
     // An idle log still commits, which keeps the followers' timers running and shows readers that
@@ -112,16 +112,6 @@ final class BlockBuilder {
     return block;
   }
 
-  /** Returns a block that repeats its parent's cut, or null if the clock is not trusted. */
-  @Nullable Block createEmptyBlock(HeldBlock parent, View view) {
-    if (!canSelectTimestamp(parent)) {
-      return null;
-    }
-    return parent.endsEpoch(epoch)
-        ? BlockRules.createBoundaryDescendant(parent)
-        : assemble(parent, view, BlockRules.repeatCut(parent), selectState(parent), null);
-  }
-
   /** Returns the next epoch's seed if this replica proposes the boundary in the present term. */
   Hash computeNextSeed() {
     return BlockRules.computeSeed(epoch.getTerm(), signSeed());
@@ -131,10 +121,6 @@ final class BlockBuilder {
     return keys.selectKeys(epoch.getConfiguration())
         .voteSigner()
         .sign(epoch.getValidators().createMessage(rules.getSeedStatement()));
-  }
-
-  private boolean canSelectTimestamp(HeldBlock parent) {
-    return parent.endsEpoch(epoch) || clockMonitor.isClockTrusted();
   }
 
   private @Nullable Block build(HeldBlock parent, View view, boolean isDue) {

@@ -35,7 +35,7 @@ final class BlockChain implements Chain {
   private HeldBlock root;
   private long lastBatchPosition = SyncQueue.NO_BATCH;
 
-  private record Node(Proposal proposal, HeldBlock block) {}
+  private record Node(Proposal proposal, HeldBlock block, long lastBatchPosition) {}
 
   BlockChain(EpochStart start, StreamCounters counters, List<Lane> lanes) {
     this.counters = counters;
@@ -80,12 +80,13 @@ final class BlockChain implements Chain {
     return (nodes.isEmpty() ? root.ref() : nodes.lastEntry().getKey()).height();
   }
 
-  /** Returns the highest position of a batch in any block that has been added. */
-  long getLastBatchPosition() {
-    return lastBatchPosition;
-  }
+  /** Returns a position at or above that of each batch that the chain up to {@code block} orders. */
+long getLastBatchPosition(ProposalRef block) {
+  Node node = nodes.get(block);
+  return node == null ? lastBatchPosition : node.lastBatchPosition();
+}
 
-  HeldBlock getRootBlock() {
+HeldBlock getRootBlock() {
     return root;
   }
 
@@ -144,7 +145,7 @@ final class BlockChain implements Chain {
         new Node(
             proposal,
             new HeldBlock(
-                proposal.getRef(), proposal.getView(), proposal.getBlock().checkpoint(), log)));
+                proposal.getRef(), proposal.getView(), proposal.getBlock().checkpoint(), log), lastBatchPosition));
   }
 
   /** Commits a held child of the root, and drops every block that does not descend from it. */

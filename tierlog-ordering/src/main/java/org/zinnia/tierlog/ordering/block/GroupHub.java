@@ -32,6 +32,7 @@ final class GroupHub {
   private final Map<Integer, EngineMessage.Vote> votes = new HashMap<>();
   private final Map<Integer, OrderingMessage.Status> statuses = new HashMap<>();
   private final Map<Integer, Long> votedHeightsByMember = new HashMap<>();
+private final Map<Integer, Long> committedHeightsByMember = new HashMap<>();
   private List<Integer> members = List.of();
   private long forwardedHeight;
 
@@ -75,18 +76,19 @@ final class GroupHub {
     }
   }
 
-  /** Each vote can cause a report, so a member has one for each block in flight. */
+  /** Each vote can cause a report, so a member has one of each kind for each block in flight. */
   private boolean acceptAnswer(int member, PeerMessage.Scoped answer) {
     if (!(answer instanceof PeerMessage.Agreement(EngineMessage.Vote vote))) {
       return true;
     }
     long height = vote.statement().proposal().height();
-    if (height > forwardedHeight
+    Map<Integer, Long> heightsByMember = vote.statement().isCommitVote() ? committedHeightsByMember : votedHeightsByMember;
+if (height > forwardedHeight
         || height <= forwardedHeight - EngineConfig.PIPELINE_DEPTH
-        || height <= votedHeightsByMember.getOrDefault(member, 0L)) {
+        || height <= heightsByMember.getOrDefault(member, 0L)) {
       return false;
     }
-    votedHeightsByMember.put(member, height);
+    heightsByMember.put(member, height);
     return true;
   }
 

@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.ordering.block;
+import java.util.TreeMap;
 
 import java.util.BitSet;
 import java.util.Collection;
@@ -29,8 +30,8 @@ import org.zinnia.tierlog.protocol.log.Proposal;
 /**
  * Carries the rounds of one view of tier 2 between the leader and the other replicas: proposals and
  * commit announcements down, votes and statuses up. In a large membership they pass through one hub
- * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Votes
- * that commit instructions also go to each {@link RegionCollector}.
+ * for each group, because a leader is bound by its packet rate. See journal/large-fan-out.md. Commit
+ * votes that clients await also go to each {@link RegionCollector}.
  */
 final class LeaderLink {
   private final StepClock clock;
@@ -50,7 +51,7 @@ final class LeaderLink {
   /** Exists if this replica leads through hubs. */
   private final @Nullable HubTable hubs;
 
-  private final Predicate<VoteStatement> commitsInstructions;
+  private final Predicate<VoteStatement> isAwaitedCommit;
   private final Map<String, Integer> collectorsByRegion;
 
   /** Exists if this replica is its region's collector. */
@@ -79,7 +80,7 @@ final class LeaderLink {
       Engine engine,
       StatusTable statuses,
       IntPredicate isLaneLeader,
-      Predicate<VoteStatement> commitsInstructions) {
+      Predicate<VoteStatement> isAwaitedCommit) {
     this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
@@ -89,7 +90,7 @@ final class LeaderLink {
     this.view = engine.getView();
     this.leader = engine.getLeader();
     this.groupHub = new GroupHub(clock, outbox, epoch, this::sendReport);
-    this.commitsInstructions = commitsInstructions;
+    this.isAwaitedCommit = isAwaitedCommit;
     this.collectorsByRegion = RegionCollector.selectCollectors(epoch, epoch.getValidators(), view);
     this.collector =
         collectorsByRegion.containsValue(outbox.getSelf())
@@ -137,7 +138,9 @@ final class LeaderLink {
       }
       case EngineMessage.Heartbeat _ when hubs != null ->
           hubs.listRoutes().forEach(route -> sendOnRoute(route, message));
-      case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastVote) -> {
+      case EngineMessage.Vote vote when members.contains(leader) && vote.statement().isCommitVote() ->
+  sendAnswer(new PeerMessage.Agreement(message));
+case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastVote) -> {
         lastVote = message;
         sendAnswer(new PeerMessage.Agreement(message));
       }
@@ -175,17 +178,14 @@ final class LeaderLink {
   }
 
   void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
-    if (RegionCollector.areCopiesAffordable(clock, epoch)
-        && votes.values().stream()
-            .map(EngineMessage.Vote::statement)
-            .anyMatch(commitsInstructions)) {
-      outbox.multicast(
-          collectorsByRegion.values(),
-          new GroupReport(epoch.getValidators().getEngine(), votes, Map.of()));
-    }
+  Map<Integer, EngineMessage.Vote> copies = new TreeMap<>(votes);
+  copies.values().removeIf(vote -> !isAwaitedCommit.test(vote.statement()));
+  if (!copies.isEmpty() && RegionCollector.areCopiesAffordable(clock, epoch)) {
+    outbox.multicast(collectorsByRegion.values(), new GroupReport(epoch.getValidators().getEngine(), copies, Map.of()));
   }
+}
 
-  /** Reports that an announcement from {@code sender} has raised the highest certificate. */
+/** Reports that an announcement from {@code sender} had a new certificate. */
   void onNewCertificate(int sender, PeerMessage announcement) {
     if (upstream == outbox.getSelf() && collectorsByRegion.containsValue(sender)) {
       groupHub.forwardCertificate(announcement);
@@ -194,8 +194,9 @@ final class LeaderLink {
 
   private void collectVote(
       RegionCollector regionCollector, int sender, int member, EngineMessage.Vote vote) {
-    QuorumCertificate certificate =
-        regionCollector.addVote(sender, member, vote, engine.getHighestCertificate());
+    QuorumCertificate commit = engine.getHighestCommit();
+long committedHeight = commit == null ? epoch.getValidators().getGenesisCertificate().getProposal().height() : commit.getCommitted().height();
+QuorumCertificate certificate = regionCollector.addVote(sender, member, vote, committedHeight);
     if (certificate != null) {
       PeerMessage announcement =
           new PeerMessage.Agreement(new EngineMessage.Heartbeat(certificate));
@@ -208,7 +209,7 @@ final class LeaderLink {
 
   void onVote(int sender, EngineMessage.Vote vote) {
     groupHub.addAnswer(sender, new PeerMessage.Agreement(vote));
-    if (!statuses.hasVoted(sender, vote.statement().proposal().height())) {
+    if (!vote.statement().isCommitVote() && !statuses.hasVoted(sender, vote.statement().proposal().height())) {
       onBypass(sender);
     }
     recordVote(sender, vote);
@@ -306,8 +307,7 @@ final class LeaderLink {
   }
 
   private void recordVote(int member, EngineMessage.Vote vote) {
-    if (engine.isAccepted(member)) {
-      statuses.onVote(member, vote.statement().proposal().height());
+    if (engine.isAccepted(member) && !vote.statement().isCommitVote()) { statuses.onVote(member, vote.statement().proposal().height());
     }
   }
 

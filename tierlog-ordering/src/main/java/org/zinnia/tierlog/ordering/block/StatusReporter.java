@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.ordering.block;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +44,13 @@ final class StatusReporter {
    * Sends a status in the same flush as a vote. The next vote is given a little slack to carry the
    * next one.
    */
-  void reportWithVote(LeaderLink link) {
+  void reportWithVote(LeaderLink link, EngineMessage.Vote vote) {
+  if (!vote.statement().isCommitVote() || !createStatus().equals(reported)) {
     report(link, epoch.getParameters().blockIntervalMs() * 5 / 4);
   }
+}
 
-  /** Reports new outcomes at once unless {@code isVoteExpected}, since clients wait for them. */
+/** Reports new outcomes at once unless {@code isVoteExpected}, since clients wait for them. */
   void poll(LeaderLink link, boolean isVoteExpected) {
     if (reported == null
         || !link.getView().equals(reportedView)
@@ -66,19 +69,19 @@ report(link, epoch.getParameters().blockIntervalMs());
     return lanes.stream().map(Lane::getStatus).toList();
   }
 
-  private void report(LeaderLink link, int pauseMs) {
+  private OrderingMessage.Status createStatus() {
+ long height = executedStates.getExecutedHeight();
+ return new OrderingMessage.Status(epoch.getValidators().getEngine(), height, executedStates.getDigestTag(height), getLaneStatuses());
+}
+
+private void report(LeaderLink link, int pauseMs) {
     if (isRepeatRequested && reported != null) {
       link.sendDirectly(reported);
     }
     isRepeatRequested = false;
     reportedView = link.getView();
-    reported =
-        new OrderingMessage.Status(
-            epoch.getValidators().getEngine(),
-            executedStates.getExecutedHeight(),
-            executedStates.getDigestTag(executedStates.getExecutedHeight()),
-            getLaneStatuses());
-    link.sendAnswer(reported);
+    reported = createStatus();
+link.sendAnswer(reported);
     // Votes are cast early in a long interval, so the next block would otherwise be cut from
     // statuses that are most of an interval old.
     int intervalMs = epoch.getParameters().blockIntervalMs();

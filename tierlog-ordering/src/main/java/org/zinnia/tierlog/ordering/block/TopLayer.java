@@ -411,14 +411,14 @@ public final class TopLayer extends TierHost {
     return isNew;
   }
 
-  /** Returns whether the announcement has raised the highest certificate. */
-  private boolean acceptAnnouncement(int author, EngineMessage announcement) {
-    QuorumCertificate previous = engine.getHighestCertificate();
-    engine.onMessage(author, announcement);
-    return engine.getHighestCertificate().isAbove(previous);
-  }
+  /** Returns whether the announcement had a new and valid certificate. */
+private boolean acceptAnnouncement(int author, EngineMessage announcement) {
+  boolean isNew = engine.isNew(author, announcement);
+  engine.onMessage(author, announcement);
+  return isNew && engine.isAccepted(author) && !engine.isNew(author, announcement);
+}
 
-  /** Takes the verified certificate that ends this epoch. The blocks up to it are then pulled. */
+/** Takes the verified certificate that ends this epoch. The blocks up to it are then pulled. */
   public void onBoundary(OrderCertificate boundary) {
     inbox.addCommit(boundary.certificate());
   }
@@ -529,11 +529,6 @@ public final class TopLayer extends TierHost {
     return builder.createBlock(chain.getBlock(parent), engine.getView(), isRequired);
   }
 
-  @Override
-  public @Nullable Payload createEmptyPayload(ProposalRef parent) {
-    return builder.createEmptyBlock(chain.getBlock(parent), engine.getView());
-  }
-
   /** The leader validates its own block like any other. */
   @Override
   public void addOwnProposal(Proposal proposal) {
@@ -572,7 +567,7 @@ public final class TopLayer extends TierHost {
 
   @Override
   protected long getLastBatchPosition(ProposalRef block) {
-    return chain.getLastBatchPosition();
+    return chain.getLastBatchPosition(block);
   }
 
   @Override
@@ -580,7 +575,7 @@ public final class TopLayer extends TierHost {
     if (getLink().isLeader()) {
       getLink().copyToCollectors(Map.of(services.outbox().getSelf(), vote));
     }
-    reporter.reportWithVote(getLink());
+    reporter.reportWithVote(getLink(), vote);
     ProposalRef locked = vote.statement().committed();
     if (locked != null && chain.holds(locked)) {
       services.lockListener().accept(chain.getBlock(locked).checkpoint());
@@ -619,17 +614,20 @@ public final class TopLayer extends TierHost {
         engine,
         statuses,
         member -> lanes.get(epoch.getLane(member)).getLeader() == member,
-        this::commitsInstructions);
+        this::isAwaitedCommit);
   }
 
-  private boolean commitsInstructions(VoteStatement vote) {
-    ProposalRef committed = vote.committed();
-    return committed != null
-        && chain.holds(committed)
-        && chain.getBlock(committed).checkpoint().logSize() > getCheckpoint().logSize();
+  /** Returns whether {@code vote} is a commit vote for new instructions or outcomes. */
+private boolean isAwaitedCommit(VoteStatement vote) {
+  if (!vote.isCommitVote() || !chain.holds(vote.proposal())) {
+    return false;
   }
+  Checkpoint checkpoint = chain.getBlock(vote.proposal()).checkpoint();
+  return checkpoint.logSize() > getCheckpoint().logSize()
+     || checkpoint.executedHeight() >= executedStates.findOutcomeHeightAbove(getCheckpoint().executedHeight());
+}
 
-  @Override
+@Override
   public boolean isLeaderCensoring() {
     return overdueWork != null;
   }
