@@ -142,7 +142,7 @@ public abstract class TierHost implements EngineHost {
 
   @Override
   public final void onTimeoutVoteSent(long round, TimeoutCause cause) {
-    services.timeoutVoteListener().onTimeoutVote(engine, round, describeCause(cause));
+    services.listener().onTimeoutVote(engine, round, describeCause(cause));
   }
 
   protected String describeCause(TimeoutCause cause) {

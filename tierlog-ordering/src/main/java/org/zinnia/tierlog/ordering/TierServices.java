@@ -1,4 +1,7 @@
 package org.zinnia.tierlog.ordering;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.ordering.reply.ReplyCollector;
+import org.zinnia.tierlog.ordering.reply.ReplySigner;
 
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -29,10 +32,6 @@ public record TierServices(
     DiskMonitor diskMonitor,
     ClockMonitor clockMonitor,
     MisbehaviorRecord misbehavior,
-    Consumer<Checkpoint> lockListener,
-    TimeoutVoteListener timeoutVoteListener) {
-  /** Is told why this replica gives up on a round. */
-  public interface TimeoutVoteListener {
-    void onTimeoutVote(EngineId engine, long round, String cause);
-  }
-}
+    ReplySigner replySigner,
+ReplyCollector replyCollector,
+    ReplicaListener listener) {}

@@ -176,7 +176,8 @@ public final class Replica {
     this.clockMonitor = new ClockMonitor(keys.member(), clock, outbox);
     MisbehaviorRecord misbehavior = new MisbehaviorRecord(clock, listener);
     this.replySigner = new ReplySigner(clock, outbox, keys, epochs, syncQueue);
-    this.tierServices =
+    this.replyCollector = new ReplyCollector(clock, outbox, listener);
+this.tierServices =
         new TierServices(
             clock,
             outbox,
@@ -188,13 +189,14 @@ public final class Replica {
             diskMonitor,
             clockMonitor,
             misbehavior,
-            replySigner::onLockSynced,
-            listener::onTimeoutVote);
+            replySigner,
+replyCollector,
+            listener);
     this.states = states;
     this.health = new HostHealth(epochs, diskMonitor, clockMonitor, executedStates);
     this.sync =
         new HistorySync(tierServices, epochs, store, peerNetwork, listener, states, syncOptions);
-    this.replyCollector = new ReplyCollector(clock, outbox, listener);
+    
     this.freshnessResponder = new FreshnessResponder(outbox);
     this.nonceRequester = new NonceRequester(clock, outbox);
 

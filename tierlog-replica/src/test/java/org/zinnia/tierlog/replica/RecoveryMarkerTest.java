@@ -1,4 +1,7 @@
 package org.zinnia.tierlog.replica;
+import org.zinnia.tierlog.protocol.proof.EpochChain;
+import org.zinnia.tierlog.ordering.reply.ReplyCollector;
+import org.zinnia.tierlog.ordering.reply.ReplySigner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,8 +53,9 @@ class RecoveryMarkerTest {
             fixture.diskMonitor,
             fixture.clockMonitor,
             fixture.misbehavior,
-            _ -> {},
-            (_, _, _) -> {});
+            new ReplySigner(fixture.clock, fixture.outbox, fixture.keys, new EpochChain(fixture.start.epoch()), fixture.syncQueue),
+new ReplyCollector(fixture.clock, fixture.outbox, fixture.listener),
+fixture.listener);
     var _ =
         new EpochRuntime(
             services,

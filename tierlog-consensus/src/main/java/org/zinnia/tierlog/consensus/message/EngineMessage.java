@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.consensus.message;
+import org.zinnia.tierlog.protocol.crypto.Ed25519Scheme;
 
 import org.jspecify.annotations.Nullable;
 import org.zinnia.tierlog.protocol.Checks;
@@ -49,17 +50,29 @@ public sealed interface EngineMessage extends Encodable {
     }
   }
 
-  /** To the leader of the statement's view. */
-  record Vote(VoteStatement statement, Bytes signature) implements EngineMessage {
+  /**
+ * To the leader of the statement's view.
+ *
+ * @param reply in a commit vote of tier 2, the voter's reply for the block; the engine ignores it
+ */
+  record Vote(VoteStatement statement, Bytes signature, @Nullable Bytes reply) implements EngineMessage {
+    public Vote(VoteStatement statement, Bytes signature) {
+      this(statement, signature, null);
+    }
+
     public static Vote decodeFields(Decoder in) {
-      return new Vote(VoteStatement.decode(in), in.readFixedBytes(BlsScheme.SIGNATURE_BYTES));
+      return new Vote(VoteStatement.decode(in), in.readFixedBytes(BlsScheme.SIGNATURE_BYTES),
+        in.readOptional(_ -> in.readFixedBytes(Ed25519Scheme.SIGNATURE_BYTES)));
     }
 
     public void encodeFields(Encoder out) {
-      out.write(statement).writeFixedBytes(signature);
+      out.write(statement).writeFixedBytes(signature).writeBoolean(reply != null);
+      if (reply != null) {
+        out.writeFixedBytes(reply);
+      }
     }
 
-    @Override
+@Override
     public EngineId getEngine() {
       return statement.engine();
     }

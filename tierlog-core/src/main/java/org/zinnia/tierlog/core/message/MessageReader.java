@@ -153,6 +153,7 @@ public final class MessageReader {
           DisseminationMessage.LaneTips _,
           OrderingMessage.GroupBroadcast _,
           OrderingMessage.GroupReport _,
+OrderingMessage.ReplySet _,
           OrderingMessage.NextSeed _,
           OrderingMessage.DirectRouteRequest _ ->
           engine.isTopLayer();

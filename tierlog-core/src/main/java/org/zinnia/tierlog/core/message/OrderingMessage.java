@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.core.message;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,13 @@ public sealed interface OrderingMessage extends PeerMessage.Scoped {
       implements OrderingMessage {}
 
   /**
-   * Asks the receiver to bypass the hub between it and the sender. A member asks tier 2's leader
+ * One committee's replies for the block at {@code height}, taken from its commit votes. It precedes
+ * the order certificate on the same route.
+ */
+record ReplySet(EngineId engine, long height, List<Reply> replies) implements OrderingMessage {}
+
+/**
+ * Asks the receiver to bypass the hub between it and the sender. A member asks tier 2's leader
    * for proposals, and the leader asks a member for its status.
    */
   record DirectRouteRequest(EngineId engine) implements OrderingMessage {}

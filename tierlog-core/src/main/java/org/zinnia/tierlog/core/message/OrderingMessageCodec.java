@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.core.message;
+import org.zinnia.tierlog.core.message.OrderingMessage.ReplySet;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 import org.zinnia.tierlog.core.message.OrderingMessage.BlockRequest;
 import org.zinnia.tierlog.core.message.OrderingMessage.BlockResponse;
@@ -41,6 +43,7 @@ final class OrderingMessageCodec {
   private static final int GROUP_REPORT = FIRST_TYPE + 8;
   private static final int DIRECT_ROUTE_REQUEST = FIRST_TYPE + 9;
   private static final int NEXT_SEED = FIRST_TYPE + 10;
+private static final int REPLY_SET = FIRST_TYPE + 11;
 
   private OrderingMessageCodec() {}
 
@@ -66,7 +69,8 @@ final class OrderingMessageCodec {
       case Status m -> writeStatus(m, out.writeByte(STATUS));
       case GroupBroadcast m -> GroupMessageCodec.writeBroadcast(m, out.writeByte(GROUP_BROADCAST));
       case GroupReport m -> GroupMessageCodec.writeReport(m, out.writeByte(GROUP_REPORT));
-      case NextSeed m -> out.writeByte(NEXT_SEED).write(m.engine()).write(m.seed());
+      case ReplySet m -> out.writeByte(REPLY_SET).write(m.engine()).writeLong(m.height()).writeList(m.replies());
+case NextSeed m -> out.writeByte(NEXT_SEED).write(m.engine()).write(m.seed());
       case DirectRouteRequest m -> out.writeByte(DIRECT_ROUTE_REQUEST).write(m.engine());
     }
   }
@@ -89,7 +93,8 @@ final class OrderingMessageCodec {
       case STATUS -> readStatus(in);
       case GROUP_BROADCAST -> GroupMessageCodec.readBroadcast(in);
       case GROUP_REPORT -> GroupMessageCodec.readReport(in);
-      case NEXT_SEED -> new NextSeed(EngineId.decode(in), Hash.decode(in));
+      case REPLY_SET -> new ReplySet(EngineId.decode(in), in.readLong(), in.readList(Limits.MAX_MEMBERS, Reply::decode));
+case NEXT_SEED -> new NextSeed(EngineId.decode(in), Hash.decode(in));
       case DIRECT_ROUTE_REQUEST -> new DirectRouteRequest(EngineId.decode(in));
       default -> throw new DecodeException("unknown message type " + type);
     };

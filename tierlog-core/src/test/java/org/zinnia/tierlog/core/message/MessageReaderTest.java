@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.core.message;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,6 +96,7 @@ class MessageReaderTest {
           new Agreement(new Propose(block, null)),
           new OrderingMessage.DirectRouteRequest(TOP_LAYER),
           new OrderingMessage.NextSeed(TOP_LAYER, Hash.ZERO),
+new OrderingMessage.ReplySet(TOP_LAYER, 4, List.of(new Reply(1, bundle.getBundle().getSignature()))),
           new OrderingMessage.GroupBroadcast(
               0,
               1,

@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.lab.liar;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,8 +46,7 @@ final class ReplyFalsifier extends Behavior {
     if (!honest.isEmpty()) {
       next.multicast(honest, falsified);
       context.reportDeviation(
-          message instanceof ReplyMessage.ReplyDelivery
-              ? Deviation.FALSE_REPLY
+          message instanceof ReplyMessage.ReplyDelivery || message instanceof OrderingMessage.ReplySet || message instanceof PeerMessage.Agreement(EngineMessage.Vote _) ? Deviation.FALSE_REPLY
               : Deviation.ALTERED_HISTORY);
     }
   }
@@ -54,10 +54,12 @@ final class ReplyFalsifier extends Behavior {
   private @Nullable PeerMessage falsifyMessage(PeerMessage message) {
     return switch (message) {
       case ReplyMessage.ReplyDelivery reply ->
-          new ReplyMessage.ReplyDelivery(
-              reply.height(),
-              context.getKeys(context.getSelf()).replySigner().sign(reply.signature()));
-      case OrderingMessage.BlockResponse response ->
+          new ReplyMessage.ReplyDelivery(reply.height(), falsifySignature(reply.signature()));
+case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.reply() != null ->
+  new PeerMessage.Agreement(new EngineMessage.Vote(vote.statement(), vote.signature(), falsifySignature(vote.reply())));
+case OrderingMessage.ReplySet set ->
+  new OrderingMessage.ReplySet(set.engine(), set.height(), set.replies().stream().map(reply -> new Reply(reply.member(), falsifySignature(reply.signature()))).toList());
+case OrderingMessage.BlockResponse response ->
           new OrderingMessage.BlockResponse(
               response.engine(), alterBlocks(response.blocks()), response.certificate());
       case DisseminationMessage.BatchDelivery batch when batch.pulled() -> {
@@ -90,7 +92,11 @@ final class ReplyFalsifier extends Behavior {
     };
   }
 
-  private static SyncMessage.OrderedBatch alterBatch(Proposal proposal, Bytes body) {
+  private Bytes falsifySignature(Bytes signature) {
+ return context.getKeys(context.getSelf()).replySigner().sign(signature);
+}
+
+private static SyncMessage.OrderedBatch alterBatch(Proposal proposal, Bytes body) {
     Variant variant = Variant.createBatch(BatchBody.parseBundles(body).stream().skip(1).toList());
     return new SyncMessage.OrderedBatch(alterProposal(proposal, variant.payload()), variant.body());
   }

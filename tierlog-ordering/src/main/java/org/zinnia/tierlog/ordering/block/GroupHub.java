@@ -35,6 +35,7 @@ final class GroupHub {
 private final Map<Integer, Long> committedHeightsByMember = new HashMap<>();
   private List<Integer> members = List.of();
   private long forwardedHeight;
+private long replySetHeight;
 
   GroupHub(StepClock clock, Outbox outbox, Epoch epoch, Consumer<GroupReport> reportSender) {
     this.outbox = outbox;
@@ -57,7 +58,15 @@ private final Map<Integer, Long> committedHeightsByMember = new HashMap<>();
     outbox.multicast(members, announcement);
   }
 
-  /** Takes a vote or a status of this replica or of a member of its group. */
+  /** Passes on the first set for each forwarded block. */
+void forwardReplySet(OrderingMessage.ReplySet set) {
+  if (replySetHeight < set.height() && set.height() <= forwardedHeight) {
+    replySetHeight = set.height();
+    outbox.multicast(members, set);
+  }
+}
+
+/** Takes a vote or a status of this replica or of a member of its group. */
   void addAnswer(int member, PeerMessage.Scoped answer) {
     if (member != outbox.getSelf() && !(members.contains(member) && acceptAnswer(member, answer))) {
       return;

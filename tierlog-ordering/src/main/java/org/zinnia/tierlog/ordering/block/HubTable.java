@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.ordering.block;
+import java.util.stream.Stream;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -146,7 +147,12 @@ final class HubTable {
     return routes;
   }
 
-  /** Reports that {@code member} has sent directly what no hub has delivered. */
+  /** Lists the hubs, and the members that are served directly. */
+List<Integer> listFirstHops() {
+  return listRoutes().stream().flatMap(route -> route.hub() == NO_HUB ? route.members().stream() : Stream.of(route.hub())).toList();
+}
+
+/** Reports that {@code member} has sent directly what no hub has delivered. */
   void onBypass(int member) {
     Group group = groupsByMember.get(member);
     long nowMs = clock.getNowMs();

@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.ordering.block;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.core.message.OrderingMessage.ReplySet;
 import java.util.TreeMap;
 
 import java.util.BitSet;
@@ -52,7 +54,8 @@ final class LeaderLink {
   private final @Nullable HubTable hubs;
 
   private final Predicate<VoteStatement> isAwaitedCommit;
-  private final Map<String, Integer> collectorsByRegion;
+  private final ReplyAggregator replies;
+private final Map<String, Integer> collectorsByRegion;
 
   /** Exists if this replica is its region's collector. */
   private final @Nullable RegionCollector collector;
@@ -80,7 +83,7 @@ final class LeaderLink {
       Engine engine,
       StatusTable statuses,
       IntPredicate isLaneLeader,
-      Predicate<VoteStatement> isAwaitedCommit) {
+      Predicate<VoteStatement> isAwaitedCommit, ReplyAggregator replies) {
     this.clock = clock;
     this.outbox = outbox;
     this.keys = keys;
@@ -91,6 +94,7 @@ final class LeaderLink {
     this.leader = engine.getLeader();
     this.groupHub = new GroupHub(clock, outbox, epoch, this::sendReport);
     this.isAwaitedCommit = isAwaitedCommit;
+this.replies = replies;
     this.collectorsByRegion = RegionCollector.selectCollectors(epoch, epoch.getValidators(), view);
     this.collector =
         collectorsByRegion.containsValue(outbox.getSelf())
@@ -129,7 +133,10 @@ final class LeaderLink {
 
   /** Sends a message of the engine. A proposal or vote that is sent again bypasses the hubs. */
   void multicast(Collection<Integer> members, EngineMessage message) {
-    switch (message) {
+if (message instanceof EngineMessage.Heartbeat heartbeat) {
+  sendReplySet(hubs == null ? members : hubs.listFirstHops(), heartbeat.highest());
+}
+switch (message) {
       case EngineMessage.Propose(Proposal proposal, _)
           when hubs != null && proposal.getHeight() > proposedHeight -> {
         proposedHeight = proposal.getHeight();
@@ -177,7 +184,34 @@ case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastV
     copyToCollectors(report.votes());
   }
 
-  void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
+  /** Reports a vote of the leader, which its engine has counted. */
+void onOwnVote(EngineMessage.Vote vote) {
+  replies.addVote(outbox.getSelf(), vote);
+  copyToCollectors(Map.of(outbox.getSelf(), vote));
+}
+
+private void sendReplySet(Collection<Integer> members, QuorumCertificate certificate) {
+  ReplySet set = replies.findSet(certificate);
+  if (set != null) {
+    outbox.multicast(members, set);
+    outbox.send(outbox.getSelf(), set);
+  }
+}
+
+/** Checks the route and the size of a set, and passes it on if this replica is a hub. */
+boolean acceptReplySet(int sender, ReplySet set) {
+  boolean isFromAggregator = sender == leader || Objects.equals(sender, collectorsByRegion.get(epoch.getMember(outbox.getSelf()).region()));
+  int committeeSize = Math.ceilDiv(epoch.getValidators().getSize(), epoch.getLaneCount());
+  if (!(isFromAggregator || sender == upstream) || set.replies().size() > Quorums.getReplyThreshold(committeeSize)) {
+    return false;
+  }
+  if (upstream == outbox.getSelf()) {
+    groupHub.forwardReplySet(set);
+  }
+  return true;
+}
+
+private void copyToCollectors(Map<Integer, EngineMessage.Vote> votes) {
   Map<Integer, EngineMessage.Vote> copies = new TreeMap<>(votes);
   copies.values().removeIf(vote -> !isAwaitedCommit.test(vote.statement()));
   if (!copies.isEmpty() && RegionCollector.areCopiesAffordable(clock, epoch)) {
@@ -194,14 +228,16 @@ case EngineMessage.Vote _ when members.contains(leader) && !message.equals(lastV
 
   private void collectVote(
       RegionCollector regionCollector, int sender, int member, EngineMessage.Vote vote) {
-    QuorumCertificate commit = engine.getHighestCommit();
+    replies.addVote(member, vote);
+QuorumCertificate commit = engine.getHighestCommit();
 long committedHeight = commit == null ? epoch.getValidators().getGenesisCertificate().getProposal().height() : commit.getCommitted().height();
 QuorumCertificate certificate = regionCollector.addVote(sender, member, vote, committedHeight);
     if (certificate != null) {
       PeerMessage announcement =
           new PeerMessage.Agreement(new EngineMessage.Heartbeat(certificate));
-      outbox.multicast(
-          regionCollector.listSubscribers(certificate.getProposal().height()), announcement);
+      List<Integer> subscribers = regionCollector.listSubscribers(certificate.getProposal().height());
+sendReplySet(subscribers, certificate);
+outbox.multicast(subscribers, announcement);
       onNewCertificate(outbox.getSelf(), announcement);
       engine.onVerifiedCertificate(certificate);
     }
@@ -307,6 +343,9 @@ QuorumCertificate certificate = regionCollector.addVote(sender, member, vote, co
   }
 
   private void recordVote(int member, EngineMessage.Vote vote) {
+if (isLeader()) {
+replies.addVote(member, vote);
+}
     if (engine.isAccepted(member) && !vote.statement().isCommitVote()) { statuses.onVote(member, vote.statement().proposal().height());
     }
   }

@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.ordering.block;
+import org.zinnia.tierlog.protocol.log.Reply;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -362,7 +363,12 @@ public final class TopLayer extends TierHost {
       }
       case PeerMessage.Agreement agreement -> engine.onMessage(sender, agreement.message());
       case GroupBroadcast broadcast -> onBroadcast(sender, broadcast);
-      case GroupReport report -> getLink().onReport(sender, report);
+      case OrderingMessage.ReplySet set -> {
+ if (getLink().acceptReplySet(sender, set)) {
+   services.replyCollector().onReplySet(sender, set);
+ }
+}
+case GroupReport report -> getLink().onReport(sender, report);
       case OrderingMessage.DirectRouteRequest _ when sender == engine.getLeader() ->
           reporter.onRepeatRequest();
       case OrderingMessage.DirectRouteRequest _ -> getLink().onBypass(sender);
@@ -573,12 +579,12 @@ private boolean acceptAnnouncement(int author, EngineMessage announcement) {
   @Override
   public void onVoteSent(EngineMessage.Vote vote) {
     if (getLink().isLeader()) {
-      getLink().copyToCollectors(Map.of(services.outbox().getSelf(), vote));
+      getLink().onOwnVote(attachReply(vote));
     }
     reporter.reportWithVote(getLink(), vote);
     ProposalRef locked = vote.statement().committed();
     if (locked != null && chain.holds(locked)) {
-      services.lockListener().accept(chain.getBlock(locked).checkpoint());
+      services.replySigner().onLockSynced(chain.getBlock(locked).checkpoint());
     }
   }
 
@@ -594,8 +600,19 @@ private boolean acceptAnnouncement(int author, EngineMessage announcement) {
 
   @Override
   public void multicast(Collection<Integer> members, EngineMessage message) {
-    getLink().multicast(members, message);
-  }
+    getLink().multicast(members, message instanceof EngineMessage.Vote vote ? attachReply(vote) : message); }
+
+/** A commit vote leaves once its lock and data are durable, which is what a reply states. */
+private EngineMessage.Vote attachReply(EngineMessage.Vote vote) {
+  Checkpoint locked = findCommittedCheckpoint(vote.statement());
+  return locked == null || !Reply.attestsLock(epoch) ? vote : new EngineMessage.Vote(vote.statement(), vote.signature(), services.replySigner().signReply(locked));
+}
+
+/** Returns the checkpoint of a commit vote's block, if that is held. */
+private @Nullable Checkpoint findCommittedCheckpoint(VoteStatement vote) {
+  return vote.isCommitVote() && chain.holds(vote.proposal()) ? chain.getBlock(vote.proposal()).checkpoint() : null;
+}
+
 
   private LeaderLink getLink() {
     if (!link.getView().equals(engine.getView())) {
@@ -614,17 +631,14 @@ private boolean acceptAnnouncement(int author, EngineMessage announcement) {
         engine,
         statuses,
         member -> lanes.get(epoch.getLane(member)).getLeader() == member,
-        this::isAwaitedCommit);
+        this::isAwaitedCommit, new ReplyAggregator(epoch, this::findCommittedCheckpoint));
   }
 
   /** Returns whether {@code vote} is a commit vote for new instructions or outcomes. */
 private boolean isAwaitedCommit(VoteStatement vote) {
-  if (!vote.isCommitVote() || !chain.holds(vote.proposal())) {
-    return false;
-  }
-  Checkpoint checkpoint = chain.getBlock(vote.proposal()).checkpoint();
-  return checkpoint.logSize() > getCheckpoint().logSize()
-     || checkpoint.executedHeight() >= executedStates.findOutcomeHeightAbove(getCheckpoint().executedHeight());
+  Checkpoint checkpoint = findCommittedCheckpoint(vote);
+  return checkpoint != null && (checkpoint.logSize() > getCheckpoint().logSize()
+     || checkpoint.executedHeight() >= executedStates.findOutcomeHeightAbove(getCheckpoint().executedHeight()));
 }
 
 @Override

@@ -1,183 +1,195 @@
 package org.zinnia.tierlog.ordering.reply;
+import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
+import org.zinnia.tierlog.core.port.CommittedBlock;
+import org.zinnia.tierlog.protocol.log.OrderCertificate;
+import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.consensus.Deadline;
+import org.zinnia.tierlog.core.message.ReplyMessage;
+import org.zinnia.tierlog.core.port.ReplicaListener;
+import org.zinnia.tierlog.core.service.Outbox;
+import org.zinnia.tierlog.consensus.StepClock;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.log.Reply;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.consensus.Deadline;
-import org.zinnia.tierlog.consensus.StepClock;
-import org.zinnia.tierlog.core.message.ReplyMessage;
-import org.zinnia.tierlog.core.port.CommittedBlock;
-import org.zinnia.tierlog.core.port.ReplicaListener;
-import org.zinnia.tierlog.core.service.Outbox;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.ValidatorSet;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.log.Reply;
-import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
+import org.zinnia.tierlog.core.message.OrderingMessage.ReplySet;
 
 /**
- * Collects replies while this replica's clients wait for receipts. It asks its own committee, keeps
- * asking only the members that answer first, and adds whole committees for as long as replies are
- * late.
+ * Completes order certificates with replies while this replica's clients wait for receipts. The
+ * replies normally arrive with the certificate. For as long as they are late, it asks one committee
+ * after another.
  */
 public final class ReplyCollector {
   private static final int INTEREST_MS = 3000;
   private static final int RENEWAL_MS = ReplySigner.LEASE_MS / 2;
-  private static final int SPARE_REPLIERS = 2;
-  private static final int MAX_TALLIES = 32;
-  private static final int MAX_EARLY_REPLIES_PER_MEMBER = 32;
+
+  /** Bounds the blocks that are kept, below and above the committed height. */
+  private static final int MAX_BLOCKS = 32;
+
+  /** A replica has sets from the leader, its collector and its hub. */
+  private static final int MAX_SETS_PER_BLOCK = 3;
 
   private final StepClock clock;
   private final Outbox outbox;
   private final ReplicaListener listener;
-  private final NavigableMap<Long, ReplyTally> tallies = new TreeMap<>();
 
-  /** Replies for heights that this replica has not committed yet. */
-  private final Map<Integer, Deque<EarlyReply>> earlyReplies = new TreeMap<>();
+  /** The latest committed blocks above the saved one, by height. */
+  private final NavigableMap<Long, Unsaved> unsavedBlocks = new TreeMap<>();
 
-  private long earlyReplyCount;
+  /** Unverified sets, by height and sender. A verified one is replaced by an empty list. */
+  private final NavigableMap<Long, Map<Integer, List<Reply>>> replySets = new TreeMap<>();
 
-  private final Set<Integer> askedMembers = new LinkedHashSet<>();
+  /** Requested replies for heights that this replica has not committed yet, by sender. */
+  private final Map<Integer, Deque<ReplyMessage.ReplyDelivery>> earlyReplies = new TreeMap<>();
+
+  private final Set<Integer> askedMembers = new HashSet<>();
   private final Deadline nextRenewal;
-  private final Deadline nextWidening;
+  private final Deadline nextRequest;
   private long interestExpiryMs = Long.MIN_VALUE;
   private long committedHeight;
-  private long savedHeight;
-  private int widenedCommitteeCount;
+  private int askedCommitteeCount;
+  private @Nullable Epoch epoch;
+  private @Nullable SavedCheckpoint lastSaved;
 
-  /**
-   * The last tally to have been completed, and the one before, which by now has its late replies
-   * too.
-   */
-  private @Nullable ReplyTally lastSaved;
-
-  private @Nullable ReplyTally previousSaved;
-
-  private record EarlyReply(long arrivalIndex, int sender, ReplyMessage.ReplyDelivery reply) {}
+  private record Unsaved(Epoch epoch, OrderCertificate order, ReplyTally tally) {}
 
   public ReplyCollector(StepClock clock, Outbox outbox, ReplicaListener listener) {
     this.clock = clock;
     this.outbox = outbox;
     this.listener = listener;
     this.nextRenewal = new Deadline(clock);
-    this.nextWidening = new Deadline(clock);
+    this.nextRequest = new Deadline(clock);
   }
 
   /** Keeps replies coming for a few seconds. */
   public void extendInterest() {
-    if (clock.getNowMs() > interestExpiryMs) {
-      nextRenewal.expire();
-      postponeWidening();
-    }
     interestExpiryMs = clock.getNowMs() + INTEREST_MS;
   }
 
-  public void onCommitted(Epoch epoch, CommittedBlock block) {
+  public void onCommitted(Epoch blockEpoch, CommittedBlock block) {
     committedHeight = block.getHeight();
+    epoch = blockEpoch;
     OrderCertificate order = block.getOrderCertificate();
     if (order != null) {
       if (!isWaiting()) {
-        postponeWidening();
+        postponeFirstRequest(blockEpoch);
       }
-      if (!tallies.isEmpty()
-          && tallies.lastEntry().getValue().getEpoch().getNumber() != epoch.getNumber()) {
-        askedMembers.clear();
-        nextRenewal.expire();
-      }
-      tallies.put(committedHeight, new ReplyTally(epoch, order));
-      if (tallies.size() > MAX_TALLIES) {
-        tallies.pollFirstEntry();
+      unsavedBlocks.put(
+          committedHeight, new Unsaved(blockEpoch, order, new ReplyTally(blockEpoch, order.checkpoint())));
+      if (unsavedBlocks.size() > MAX_BLOCKS) {
+        unsavedBlocks.pollFirstEntry();
       }
     }
-    List<EarlyReply> dueReplies = new ArrayList<>();
-    for (Deque<EarlyReply> replies : earlyReplies.values()) {
-      while (!replies.isEmpty() && replies.getFirst().reply().height() <= committedHeight) {
-        dueReplies.add(replies.removeFirst());
-      }
-    }
-    // The order of arrival decides which members are asked again.
-    dueReplies.sort(Comparator.comparingLong(EarlyReply::arrivalIndex));
-    dueReplies.forEach(early -> countReply(early.sender(), early.reply()));
+    replySets.headMap(committedHeight - MAX_BLOCKS).clear();
+    earlyReplies.forEach(
+        (sender, replies) -> {
+          while (!replies.isEmpty() && replies.getFirst().height() <= committedHeight) {
+            onReply(sender, replies.removeFirst());
+          }
+        });
     earlyReplies.values().removeIf(Deque::isEmpty);
   }
 
+  /** Takes a set that has arrived on a route of order certificates. */
+  public void onReplySet(int sender, ReplySet set) {
+    if (Math.abs(set.height() - committedHeight) <= MAX_BLOCKS) {
+      Map<Integer, List<Reply>> sets = replySets.computeIfAbsent(set.height(), _ -> new TreeMap<>());
+      if (sets.size() < MAX_SETS_PER_BLOCK) {
+        sets.putIfAbsent(sender, set.replies());
+      }
+    }
+  }
+
+  /** Takes the answer to a request. */
   public void onReply(int sender, ReplyMessage.ReplyDelivery reply) {
-    if (reply.height() <= committedHeight) {
-      countReply(sender, reply);
-    } else if (askedMembers.contains(sender)) {
-      Deque<EarlyReply> replies = earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
+    Unsaved block = unsavedBlocks.get(reply.height());
+    if (block != null) {
+      block.tally().addReply(new Reply(sender, reply.signature()));
+      trySave(block, block.tally());
+    } else if (reply.height() > committedHeight && askedMembers.contains(sender)) {
+      Deque<ReplyMessage.ReplyDelivery> replies =
+          earlyReplies.computeIfAbsent(sender, _ -> new ArrayDeque<>());
       // After a view change, a member's replies start again at a lower height.
-      replies.removeIf(early -> early.reply().height() >= reply.height());
-      replies.add(new EarlyReply(earlyReplyCount++, sender, reply));
-      if (replies.size() > MAX_EARLY_REPLIES_PER_MEMBER) {
+      replies.removeIf(early -> early.height() >= reply.height());
+      replies.add(reply);
+      if (replies.size() > MAX_BLOCKS) {
         replies.removeFirst();
       }
     }
   }
 
   public void poll() {
-    if (clock.getNowMs() > interestExpiryMs || tallies.isEmpty()) {
+    if (clock.getNowMs() > interestExpiryMs || epoch == null) {
       return;
     }
-    Epoch epoch = tallies.lastEntry().getValue().getEpoch();
-    if (isWaiting() && nextWidening.hasExpired()) {
+    verifyReplySets();
+    if (isWaiting() && nextRequest.hasExpired()) {
       List<ValidatorSet> committees = epoch.getCommitteesFrom(outbox.getSelf());
-      List<Integer> members =
-          committees.get(widenedCommitteeCount++ % committees.size()).getMembers();
-      askedMembers.addAll(members);
-      sendRequest(members);
-      postponeWidening();
-    }
-    if (nextRenewal.restartIfExpired(RENEWAL_MS)) {
-      if (widenedCommitteeCount == 0
-          && previousSaved != null
-          && previousSaved.getEpoch().getNumber() == epoch.getNumber()) {
-        askedMembers.clear();
-        askedMembers.addAll(previousSaved.getFastestRepliers(SPARE_REPLIERS));
-      } else if (askedMembers.isEmpty()) {
-        askedMembers.addAll(epoch.getCommitteesFrom(outbox.getSelf()).getFirst().getMembers());
-      }
-      sendRequest(askedMembers);
+      sendRequest(committees.get(askedCommitteeCount++ % committees.size()));
+      nextRequest.restart(2L * clock.applyPace(epoch.getTiming()).roundTripMs());
+    } else if (lastSaved != null && nextRenewal.hasExpired()) {
+      // A replica without a vote receives no sets, and must not wait for a request in each lease.
+      sendRequest(epoch.getCommitteesFrom(lastSaved.replies().getFirst().member()).getFirst());
     }
   }
 
-  private void countReply(int sender, ReplyMessage.ReplyDelivery reply) {
-    ReplyTally tally = tallies.get(reply.height());
-    SavedCheckpoint saved =
-        tally == null ? null : tally.addReply(new Reply(sender, reply.signature()));
-    if (saved != null && reply.height() > savedHeight) {
-      savedHeight = reply.height();
-      previousSaved = lastSaved;
-      lastSaved = tally;
-      widenedCommitteeCount = 0;
-      postponeWidening();
-      listener.onSaved(saved);
+  /** Saves the newest block that has a valid set. A set cannot displace requested replies. */
+  private void verifyReplySets() {
+    for (Unsaved block : unsavedBlocks.descendingMap().values()) {
+      Checkpoint checkpoint = block.order().checkpoint();
+      for (var set : replySets.getOrDefault(checkpoint.height(), Map.of()).entrySet()) {
+        if (!set.getValue().isEmpty()) {
+          ReplyTally tally = new ReplyTally(block.epoch(), checkpoint);
+          set.setValue(List.of()).forEach(tally::addReply);
+          if (trySave(block, tally)) {
+            nextRenewal.restart(RENEWAL_MS);
+            return;
+          }
+        }
+      }
     }
+  }
+
+  private boolean trySave(Unsaved block, ReplyTally tally) {
+    List<Reply> replies = tally.getCompleteReplies();
+    if (replies == null) {
+      return false;
+    }
+    unsavedBlocks.headMap(block.order().checkpoint().height(), true).clear();
+    askedCommitteeCount = 0;
+    postponeFirstRequest(block.epoch());
+    lastSaved = new SavedCheckpoint(block.order(), replies);
+    listener.onSaved(lastSaved);
+    return true;
   }
 
   private boolean isWaiting() {
-    return !tallies.isEmpty()
+    return !unsavedBlocks.isEmpty()
         && (lastSaved == null
-            || tallies.lastEntry().getValue().getLogSize() > lastSaved.getLogSize());
+            || unsavedBlocks.lastEntry().getValue().order().checkpoint().logSize()
+                > lastSaved.order().checkpoint().logSize());
   }
 
-  private void postponeWidening() {
-    if (!tallies.isEmpty()) {
-      nextWidening.restart(
-          2L * tallies.lastEntry().getValue().getEpoch().getParameters().roundTripMs());
-    }
+  /** The leader's set follows a collector's certificate by one hop at most. */
+  private void postponeFirstRequest(Epoch blockEpoch) {
+    nextRequest.restart(clock.applyPace(blockEpoch.getTiming()).roundTripMs() / 2);
   }
 
-  private void sendRequest(Collection<Integer> members) {
-    outbox.multicast(members, new ReplyMessage.ReplyRequest(tallies.lastKey()));
+  private void sendRequest(ValidatorSet committee) {
+    nextRenewal.restart(RENEWAL_MS);
+    askedMembers.addAll(committee.getMembers());
+    outbox.multicast(
+        committee.getMembers(),
+        new ReplyMessage.ReplyRequest(unsavedBlocks.isEmpty() ? committedHeight : unsavedBlocks.lastKey()));
   }
 }

@@ -18,8 +18,8 @@ import org.zinnia.tierlog.protocol.log.Reply;
 import org.zinnia.tierlog.protocol.proof.EpochChain;
 
 /**
- * Signs replies for the entry replicas that have asked. A reply leaves with the vote that locks on
- * its block. A replica that has cast no such vote replies once the commit is on disk.
+ * Signs replies. One is attached to each commit vote of tier 2. The entry replicas that have asked
+ * also get one with any vote that locks on a block, or else once the commit is on disk.
  */
 public final class ReplySigner {
   /** How long one request keeps replies coming. */
@@ -106,12 +106,13 @@ public final class ReplySigner {
     }
   }
 
-  private void sendReply(Collection<Integer> members, Checkpoint checkpoint) {
-    Epoch epoch = epochs.getEpoch(checkpoint.epoch());
-    Bytes signature =
-        keys.selectKeys(epoch.getConfiguration())
-            .replySigner()
-            .sign(Reply.createMessage(epoch, checkpoint));
-    outbox.multicast(members, new ReplyMessage.ReplyDelivery(checkpoint.height(), signature));
+  /** Signs the reply for a checkpoint whose lock or commit is durable, with all its batches. */
+public Bytes signReply(Checkpoint checkpoint) {
+  Epoch epoch = epochs.getEpoch(checkpoint.epoch());
+  return keys.selectKeys(epoch.getConfiguration()).replySigner().sign(Reply.createMessage(epoch, checkpoint));
+}
+
+private void sendReply(Collection<Integer> members, Checkpoint checkpoint) {
+outbox.multicast(members, new ReplyMessage.ReplyDelivery(checkpoint.height(), signReply(checkpoint)));
   }
 }

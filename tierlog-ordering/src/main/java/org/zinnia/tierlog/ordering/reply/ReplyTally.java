@@ -1,85 +1,63 @@
 package org.zinnia.tierlog.ordering.reply;
+import org.zinnia.tierlog.protocol.cluster.Quorums;
+import org.zinnia.tierlog.protocol.cluster.Checkpoint;
+import org.zinnia.tierlog.protocol.log.Reply;
+import org.zinnia.tierlog.protocol.codec.Bytes;
+import org.zinnia.tierlog.protocol.cluster.Epoch;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.zinnia.tierlog.protocol.cluster.Epoch;
-import org.zinnia.tierlog.protocol.cluster.Quorums;
-import org.zinnia.tierlog.protocol.codec.Bytes;
-import org.zinnia.tierlog.protocol.log.OrderCertificate;
-import org.zinnia.tierlog.protocol.log.Reply;
-import org.zinnia.tierlog.protocol.log.SavedCheckpoint;
 
-/** The replies for one certified checkpoint, by committee. */
-final class ReplyTally {
+/** The replies for one checkpoint. It verifies those of a committee only once they are enough. */
+public final class ReplyTally {
   private final Epoch epoch;
-  private final OrderCertificate order;
   private final Bytes message;
-
-  /**
-   * Those that have replied, fastest first. A reply that comes after the threshold is not verified.
-   */
-  private final SequencedSet<Integer> repliers = new LinkedHashSet<>();
-
   private final Map<Integer, List<Reply>> repliesByLane = new HashMap<>();
+  private final BitSet repliers = new BitSet();
+  private final BitSet verifiedRepliers = new BitSet();
 
   /** Their first reply may have been for a block that a view change has replaced. */
-  private final Set<Integer> retriedMembers = new HashSet<>();
+  private final BitSet retriedMembers = new BitSet();
 
-  private int savingLane = -1;
+  private @Nullable List<Reply> completeReplies;
 
-  ReplyTally(Epoch epoch, OrderCertificate order) {
+  public ReplyTally(Epoch epoch, Checkpoint checkpoint) {
     this.epoch = epoch;
-    this.order = order;
-    this.message = Reply.createMessage(epoch, order.checkpoint());
+    this.message = Reply.createMessage(epoch, checkpoint);
   }
 
-  long getLogSize() {
-    return order.checkpoint().logSize();
+  /** Returns the valid replies of more than a third of one committee, or null. */
+  public @Nullable List<Reply> getCompleteReplies() {
+    return completeReplies;
   }
 
-  Epoch getEpoch() {
-    return epoch;
-  }
-
-  /** Adds a reply, and returns the saved checkpoint if this one completes it. */
-  @Nullable SavedCheckpoint addReply(Reply reply) {
-    if (!repliers.add(reply.member()) || savingLane >= 0) {
-      return null;
+  public void addReply(Reply reply) {
+    int member = reply.member();
+    if (completeReplies != null || !epoch.getValidators().contains(member) || repliers.get(member)) {
+      return;
     }
-    if (!reply.verify(epoch, message)) {
-      if (retriedMembers.add(reply.member())) {
-        repliers.remove(reply.member());
-      }
-      return null;
-    }
-    int lane = epoch.getLane(reply.member());
+    repliers.set(member);
+    int lane = epoch.getLane(member);
+    int threshold = Quorums.getReplyThreshold(epoch.getCommittees().get(lane).getSize());
     List<Reply> replies = repliesByLane.computeIfAbsent(lane, _ -> new ArrayList<>());
     replies.add(reply);
-    if (replies.size() < Quorums.getReplyThreshold(epoch.getCommittees().get(lane).getSize())) {
-      return null;
+    if (replies.size() == threshold && !replies.removeIf(other -> !verifyReply(other))) {
+      completeReplies = replies;
     }
-    savingLane = lane;
-    return new SavedCheckpoint(order, replies);
   }
 
-  /**
-   * Returns those whose replies saved the checkpoint and the next {@code spareCount} of their
-   * committee, or none.
-   */
-  List<Integer> getFastestRepliers(int spareCount) {
-    List<Integer> counted =
-        repliesByLane.getOrDefault(savingLane, List.of()).stream().map(Reply::member).toList();
-    Stream<Integer> spares =
-        repliers.stream()
-            .filter(member -> epoch.getLane(member) == savingLane && !counted.contains(member));
-    return Stream.concat(counted.stream(), spares.limit(spareCount)).toList();
+  private boolean verifyReply(Reply reply) {
+    int member = reply.member();
+    if (verifiedRepliers.get(member) || reply.verify(epoch, message)) {
+      verifiedRepliers.set(member);
+      return true;
+    }
+    repliers.set(member, retriedMembers.get(member));
+    retriedMembers.set(member);
+    return false;
   }
 }

@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.lab.simulation.invariant;
+import org.zinnia.tierlog.consensus.message.EngineMessage;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -181,10 +182,13 @@ public final class SyncedBeforeSent implements Invariant {
 
   @Override
   public void onMessageSent(Machine machine, Collection<Integer> members, PeerMessage message) {
-    if (message instanceof ReplyMessage.ReplyDelivery reply
-        && reply.height()
-            > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
-      throw createViolation("%s replies for height %d before syncing it", machine, reply.height());
+    long height = switch (message) {
+ case ReplyMessage.ReplyDelivery reply -> reply.height();
+ case PeerMessage.Agreement(EngineMessage.Vote vote) when vote.reply() != null -> vote.statement().proposal().height();
+ default -> 0;
+};
+if (height > 0 && height > Math.max(getDisk(machine).syncedHeight, getDisk(machine).lockedHeight)) {
+      throw createViolation("%s replies for height %d before syncing it", machine, height);
     }
   }
 
