@@ -37,7 +37,15 @@ public interface EngineHost extends RecoveryHost {
     return true;
   }
 
-  /** Reports that a vote or a commit vote is being sent to the leader. */
+  /**
+ * Runs {@code vote} once the signatures in a held proposal and its ancestors have been verified,
+ * and never if one is invalid. A host may verify them while the vote is being synced.
+ */
+default void runOnceVerified(ProposalRef proposal, Runnable vote) {
+  vote.run();
+}
+
+/** Reports that a vote or a commit vote is being sent to the leader. */
   default void onVoteSent(EngineMessage.Vote vote) {}
 
   /** Reports that this validator has begun to send a timeout vote about {@code round}. */

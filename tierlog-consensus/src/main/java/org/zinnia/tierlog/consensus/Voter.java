@@ -153,7 +153,7 @@ host.onVoteSent(vote);
       EngineMessage.Propose message = pending.removeFirst();
       if (isNeeded) {
         timeUnannouncedContent(proposal);
-        safety.tryVote(message, this::sendVote);
+        safety.tryVote(message, vote -> host.runOnceVerified(proposal.getRef(), () -> sendVote(vote)));
         peers.getTracer().traceStep(ProposalTracer.Step.VOTE_SIGNED, proposal);
       }
     }

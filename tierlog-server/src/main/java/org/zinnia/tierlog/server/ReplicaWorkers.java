@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.server;
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 
 import java.lang.System.Logger.Level;
 import java.util.Objects;
@@ -27,18 +29,23 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
 
   private static final int MAX_QUEUED_PEER_READS = 256;
 
+/** Each epoch has one outstanding, and a replica that catches up passes many. */
+private static final int MAX_QUEUED_VERIFICATIONS = 1024;
+
   private final RateLimitedLog misbehaviorLog =
       new RateLimitedLog(System.getLogger(ReplicaServer.class.getName()), Level.WARNING);
   private final WorkerPool syncThread = new WorkerPool("sync", 1, 1);
   private final WorkerPool safetySyncThread = new WorkerPool("safety-sync", 1, 1);
-  private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
+  private final WorkerPool certificateThread = new WorkerPool("certificate", 1, MAX_QUEUED_VERIFICATIONS);
+private final WorkerPool executionThread = new WorkerPool("execution", 1, 1);
 
   private final WorkerPool readPool;
   private final WorkerPool backgroundReadPool =
       new WorkerPool("background-read", 1, MAX_QUEUED_PEER_READS);
   private final EgressScheduler egress;
   private final Lifecycle lifecycle;
-  private final LogService service;
+  private final ProtocolThread protocol;
+private final LogService service;
   private final ServerHooks hooks;
   private final ReplicaTimers timers;
   private final IntConsumer misbehaviorPenalty;
@@ -62,7 +69,8 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     this.egress = egress;
     this.readPool = new WorkerPool("peer-read", readThreadCount, MAX_QUEUED_PEER_READS);
     this.lifecycle = lifecycle;
-    this.service = service;
+    this.protocol = protocol;
+this.service = service;
     this.hooks = hooks;
     this.timers = protocol.getTimers();
     this.misbehaviorPenalty = misbehaviorPenalty;
@@ -152,7 +160,17 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
   }
 
   @Override
-  public boolean submitRead(Runnable task) {
+public void submitVerification(BooleanSupplier check, Consumer<Boolean> resultListener) {
+  Runnable verification = () -> {
+    long startNs = System.nanoTime();
+    boolean isValid = check.getAsBoolean();
+    timers.recordSince(Stage.CUT_VERIFICATION, startNs);
+    protocol.queueEvent(_ -> resultListener.accept(isValid));
+  };
+  certificateThread.execute(lifecycle.guardTask("a check of certificates", verification));
+}
+
+@Override public boolean submitRead(Runnable task) {
     try {
       readPool.execute(lifecycle.guardTask("a read for a peer", task));
       return true;
@@ -206,6 +224,7 @@ final class ReplicaWorkers implements ReplicaListener, AutoCloseable {
     readPool.close();
     backgroundReadPool.close();
     executionThread.close();
+certificateThread.close();
     syncThread.close();
     safetySyncThread.close();
     execution.close();

@@ -1,4 +1,6 @@
 package org.zinnia.tierlog.core.port;
+import java.util.function.Consumer;
+import java.util.function.BooleanSupplier;
 
 import java.util.function.LongSupplier;
 import org.zinnia.tierlog.protocol.agreement.EngineId;
@@ -25,7 +27,15 @@ public interface ReplicaListener {
   }
 
   /**
-   * Asks the shell to run a task that reads the store and answers a peer, off the protocol thread.
+ * Asks the shell to run a check of signatures off the protocol thread, and then to pass its result
+ * to {@code resultListener} as an event on that thread. The caller has one outstanding at most.
+ */
+default void submitVerification(BooleanSupplier check, Consumer<Boolean> resultListener) {
+  resultListener.accept(check.getAsBoolean());
+}
+
+/**
+ * Asks the shell to run a task that reads the store and answers a peer, off the protocol thread.
    * Returns false if the shell's queue is full and the task is dropped.
    */
   boolean submitRead(Runnable task);

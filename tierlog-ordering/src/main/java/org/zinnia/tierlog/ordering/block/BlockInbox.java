@@ -40,7 +40,7 @@ final class BlockInbox {
     LEADER,
     /** Any peer. Only a hash vouches for the block, so the view that it names may be false. */
     PULL,
-    /** An earlier incarnation, which validated it. */
+    /** An earlier incarnation, which validated all but its lane certificates. */
     STORE
   }
 
@@ -55,13 +55,13 @@ final class BlockInbox {
     final Proposal proposal;
     final Source source;
     private final int byteCount;
-    Stage stage;
+    Stage stage = Stage.RECEIVED;
 
     private Entry(Proposal proposal, Source source) {
       this.proposal = proposal;
       this.source = source;
       this.byteCount = proposal.toBytes().getLength();
-      this.stage = source == Source.STORE ? Stage.HEADER_VALID : Stage.RECEIVED;
+      
     }
   }
 

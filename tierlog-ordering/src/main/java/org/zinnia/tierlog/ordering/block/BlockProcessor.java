@@ -45,6 +45,7 @@ final class BlockProcessor {
   private final BlockChain chain;
   private final BlockInbox inbox;
   private final BlockRules rules;
+private final CutVerifier cutVerifier;
   private final ExecutedStates executedStates;
 
   BlockProcessor(
@@ -56,8 +57,7 @@ final class BlockProcessor {
       List<Lane> lanes,
       BlockChain chain,
       BlockInbox inbox,
-      BlockRules rules,
-      ExecutedStates executedStates) {
+      BlockRules rules, CutVerifier cutVerifier, ExecutedStates executedStates) {
     this.clock = clock;
     this.store = store;
     this.diskTrust = diskTrust;
@@ -67,6 +67,7 @@ final class BlockProcessor {
     this.chain = chain;
     this.inbox = inbox;
     this.rules = rules;
+this.cutVerifier = cutVerifier;
     this.executedStates = executedStates;
   }
 
@@ -224,15 +225,19 @@ final class BlockProcessor {
       String fault = filter.test(entry) ? tryValidate(entry, isCertified) : null;
       if (fault != null) {
         entry.stage = BlockInbox.Stage.INVALID;
-        if (entry.source == BlockInbox.Source.LEADER) {
+        reportFault(entry, fault);
+}
+}
+}
+
+private void reportFault(BlockInbox.Entry entry, String fault) {
+if (entry.source == BlockInbox.Source.LEADER) {
           int proposer = epoch.getValidators().getLeader(entry.proposal.getView());
           misbehavior.reportMisbehavior(proposer, entry.proposal + " is invalid: " + fault);
-        }
-      }
-    }
-  }
+}
+}
 
-  /**
+/**
    * Returns the block's fault, or null if it is now held or still waits for batches, execution or a
    * certificate.
    */
@@ -241,18 +246,16 @@ final class BlockProcessor {
     Block block = proposal.getBlock();
     HeldBlock parent = chain.getBlock(proposal.getParent());
     if (entry.stage == BlockInbox.Stage.RECEIVED) {
-      // The engine has verified the certificate only in a block that the leader has sent.
-      String fault =
-          entry.source == BlockInbox.Source.PULL
-                  && !epoch.getValidators().verifyCertificate(proposal.getJustify())
-              ? "its justify is invalid"
-              : rules.findHeaderFault(parent, proposal);
       // A quorum has checked a certified header. Release 0.1.0 had another order of leaders, so the
-      // seed signature of its last boundary can fail here.
-      if (fault != null && !isCertified.test(proposal)) {
-        return fault;
-      }
-      entry.stage = BlockInbox.Stage.HEADER_VALID;
+// seed signature of its last boundary would fail here.
+if (!isCertified.test(proposal)) {
+  String fault = findHeaderFault(entry, parent);
+  if (fault != null) {
+    return fault;
+  }
+  cutVerifier.addBlock(proposal, () -> reportFault(entry, "a lane certificate is invalid"));
+}
+entry.stage = BlockInbox.Stage.HEADER_VALID;
       clock.getTracer().traceStep(ProposalTracer.Step.HEADER_VALIDATED, proposal);
     }
     if (entry.source != BlockInbox.Source.STORE
@@ -293,4 +296,13 @@ final class BlockProcessor {
     clock.requestPoll();
     return null;
   }
+
+private @Nullable String findHeaderFault(BlockInbox.Entry entry, HeldBlock parent) {
+  if (entry.source == BlockInbox.Source.STORE) {
+    return null;
+  }
+  // The engine has verified the certificate only in a block that the leader has sent.
+  return entry.source == BlockInbox.Source.PULL && !epoch.getValidators().verifyCertificate(entry.proposal.getJustify())
+      ? "its justify is invalid" : rules.findHeaderFault(parent, entry.proposal);
+}
 }

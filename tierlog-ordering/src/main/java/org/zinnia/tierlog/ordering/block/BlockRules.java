@@ -198,8 +198,8 @@ final class BlockRules {
   }
 
   /**
-   * Checks what needs neither batches nor execution, signatures last. Returns the first fault, or
-   * null.
+   * Checks what needs neither batches nor execution, except the signatures that {@link CutVerifier}
+ * checks. Returns the first fault, or null.
    */
   @Nullable String findHeaderFault(HeldBlock parent, Proposal proposal) {
     Block block = proposal.getBlock();
@@ -272,7 +272,7 @@ final class BlockRules {
   }
 
   private @Nullable String findCertificateFault(List<LaneTip> skippingCut, List<LaneTip> cut) {
-    List<QuorumCertificate> unverified = new ArrayList<>();
+    
     for (int index = 0; index < cut.size(); index++) {
       Lane lane = lanes.get(index);
       LaneTip tip = cut.get(index);
@@ -289,14 +289,11 @@ final class BlockRules {
       if (!isConsistent) {
         return "the tip of lane " + index + " is neither repeated nor a later committed batch";
       }
-      if (certificate != null && !lane.getCertificates().isVerified(certificate)) {
-        unverified.add(certificate);
       }
-    }
-    return epoch.verifyLaneCertificates(unverified) ? null : "a lane certificate is invalid";
-  }
+return null;
+}
 
-  /**
+/**
    * Returns whether each changed tip, which is held, extends its predecessor within the byte limit.
    */
   boolean isCutValid(HeldBlock parent, List<LaneTip> cut) {

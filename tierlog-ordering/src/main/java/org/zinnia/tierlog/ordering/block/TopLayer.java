@@ -60,7 +60,8 @@ public final class TopLayer extends TierHost {
   private final ExecutedStates executedStates;
   private final BlockChain chain;
   private final BlockInbox inbox;
-  private final BlockProcessor processor;
+  private final CutVerifier cutVerifier;
+private final BlockProcessor processor;
   private final StatusTable statuses;
   private final EvidencePool evidencePool;
   private final GovernancePool governancePool;
@@ -115,7 +116,8 @@ public final class TopLayer extends TierHost {
     BlockRules rules = new BlockRules(epoch, lanes);
     this.chain = new BlockChain(start, counters, lanes);
     this.inbox = new BlockInbox(chain);
-    this.processor =
+    this.cutVerifier = new CutVerifier(services.listener(), epoch, lanes, chain);
+ this.processor =
         new BlockProcessor(
             services.clock(),
             store,
@@ -124,9 +126,7 @@ public final class TopLayer extends TierHost {
             epoch,
             lanes,
             chain,
-            inbox,
-            rules,
-            executedStates);
+            inbox, rules, cutVerifier, executedStates);
     this.statuses = new StatusTable(epoch, services.outbox().getSelf());
     this.evidencePool = new EvidencePool(services.misbehavior(), epoch, lanes);
     this.governancePool =
@@ -492,6 +492,9 @@ private boolean acceptAnnouncement(int author, EngineMessage announcement) {
     }
     overdueWork = pollMonitor();
     engine.poll();
+if (getLink().isLeader()) {
+cutVerifier.verifyAhead();
+}
     if (!isCatchingUp()) {
       reporter.poll(getLink(), chain.getHeldHeight() > chain.getRoot().height());
       probe.poll(getLink());
@@ -572,7 +575,11 @@ private boolean acceptAnnouncement(int author, EngineMessage announcement) {
   }
 
   @Override
-  protected long getLastBatchPosition(ProposalRef block) {
+public void runOnceVerified(ProposalRef proposal, Runnable vote) {
+  cutVerifier.runOnceValid(proposal, vote);
+}
+
+@Override protected long getLastBatchPosition(ProposalRef block) {
     return chain.getLastBatchPosition(block);
   }
 

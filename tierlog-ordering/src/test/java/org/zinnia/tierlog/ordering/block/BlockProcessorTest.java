@@ -141,7 +141,6 @@ class BlockProcessorTest {
         fixture.lanes,
         chain,
         inbox,
-        rules,
-        new ExecutedStates());
+        rules, new CutVerifier(fixture.listener, epoch, fixture.lanes, chain), new ExecutedStates());
   }
 }

@@ -287,23 +287,6 @@ class BlockRulesTest {
   }
 
   @Test
-  void aLaneCertificateWithOneSignerTooFewIsInvalid() {
-    ValidatorSet committee = epoch.getCommittees().getFirst();
-    VoteStatement statement = tip.certificate().statement();
-    AggregateSignature partial =
-        cluster.signAll(
-            committee, statement, committee.getMembers().subList(0, committee.getQuorum() - 1));
-    AggregateSignature padded =
-        new AggregateSignature(tip.certificate().signature().signers(), partial.signature());
-
-    for (AggregateSignature invalid : List.of(partial, padded)) {
-      cut =
-          List.of(new LaneTip(tip.batch(), new QuorumCertificate(statement, invalid)), skippedTip);
-      assertThat(findFault()).contains("lane certificate is invalid");
-    }
-  }
-
-  @Test
   void exactlyTheLaneThatValidEvidenceNamesIsSuspended() {
     cut = List.of(tip, skippedTip.suspend(List.of()));
     assertThat(findFault()).contains("tip of lane 1");

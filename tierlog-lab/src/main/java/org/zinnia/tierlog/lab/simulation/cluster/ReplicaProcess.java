@@ -1,4 +1,5 @@
 package org.zinnia.tierlog.lab.simulation.cluster;
+import java.util.function.BooleanSupplier;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -276,8 +277,21 @@ final class ReplicaProcess implements ReplicaListener {
     safetySyncThread.requestRun();
   }
 
-  @Override
-  public boolean submitRead(Runnable task) {
+  /** The result may arrive before or after the sync that runs beside the check. */
+@Override
+public void submitVerification(BooleanSupplier check, Consumer<Boolean> resultListener) {
+  scheduler.scheduleAfter(0, () -> {
+    long startUs = cluster.getBls().getElapsedUs();
+    boolean isValid = check.getAsBoolean();
+    int checkUs = (int) (cluster.getBls().getElapsedUs() - startUs);
+    if (cluster.getBatchCache() != null) {
+      machine.getProcessor().chargeProtocolThread(checkUs);
+    }
+    scheduler.scheduleAfter(checkUs / 1000 + random.nextInt(MAX_SYNC_STEP_MS + 1), () -> callReplica(_ -> resultListener.accept(isValid)));
+  });
+}
+
+@Override public boolean submitRead(Runnable task) {
     scheduleDiskTask(random.nextInt(MAX_READ_MS + 1), task);
     return true;
   }
