@@ -146,7 +146,8 @@ final class HistorySync {
   void onCommitted(CommittedBlock block, TopLayer topLayer) {
     QuorumCertificate commit = block.certificate();
     if (commit != null) {
-      for (Proposal next : topLayer.getUncommittedBlocks(block.getHeight(), commit.getProposal())) {
+tips.addCertificate(block.proposal().getRef(), commit);
+for (Proposal next : topLayer.getUncommittedBlocks(block.getHeight(), commit.getProposal())) {
         tips.addCertificate(block.proposal().getRef(), next.getJustify());
       }
     }

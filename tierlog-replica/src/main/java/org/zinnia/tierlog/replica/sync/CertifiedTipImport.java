@@ -31,7 +31,7 @@ final class CertifiedTipImport {
   /** Stores nothing unless the archive has all of those blocks and their batches. */
   static void importBlocks(ReplicaStore store, LongFunction<CommitReader> readers) {
     CommittedBlock last = store.readTip(store.getCommittedHeight()).lastBlock();
-    if (last == null || last.certificate() == null || last.getCheckpoint().isBoundary()) {
+    if (last == null || last.certificate() == null || last.certificate().statement().isCommitVote() || last.getCheckpoint().isBoundary()) {
       return;
     }
     Deque<BatchRecord> blocks;

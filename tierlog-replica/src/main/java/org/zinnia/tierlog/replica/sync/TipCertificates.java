@@ -8,7 +8,7 @@ import org.zinnia.tierlog.protocol.agreement.QuorumCertificate;
 
 /**
  * The certificates of the last committed blocks, unverified. A recovery plan can start only from a
- * block with one, and a replica without a vote lacks the next block, which carries it. Thread-safe.
+ * block with one. Unless commit votes have committed the block, only the next block carries it, which a replica without a vote lacks. Thread-safe.
  */
 public final class TipCertificates {
   /** Covers the commits between a read of the log and its answer. */
