@@ -91,7 +91,8 @@ public final class PaceMonitor {
     ownDelayMs = Math.clamp(Math.max(growthMs, queueingMs), 0, Integer.MAX_VALUE);
 
     // After a cold start no peer has answered yet, so this replica's queue stands in for theirs.
-    long reportedMs = computeMedian(peer -> peer.reportedDelayMs, queueingMs);
+    // Correct peers may pass on a delay that liars have caused, so its own must confirm theirs.
+    long reportedMs = Math.min(ownDelayMs, computeMedian(peer -> peer.reportedDelayMs, queueingMs));
     // A leader that is busier than its peers saves rounds, as far as their limits allow.
     long targetMs = Math.max(reportedMs, Math.min(queueingMs, allowedMs));
     clock.setPaceMs(

@@ -55,6 +55,7 @@ class PaceMonitorTest {
 
   @Test
   void thePaceFollowsAShortageOfCpuUpToItsLimit() {
+    clock.setQueueDelayUs(100_000);
     reportedDelaysMs = _ -> 120;
     runFor(1000);
     assertThat(clock.getPaceMs()).isEqualTo(120);
@@ -75,6 +76,15 @@ class PaceMonitorTest {
     assertThat(clock.getPaceMs()).isEqualTo(maxRoundTripMs / 4);
   }
 
+  /** Bug 1640. */
+  @Test
+  void reportsThatTheOwnProbesDoNotConfirmLeaveThePace() {
+    reportedDelaysMs = _ -> 600;
+    runFor(5000);
+
+    assertThat(clock.getPaceMs()).isZero();
+  }
+
   @Test
   void aLyingThirdCannotRaiseThePace() {
     roundTripsMs = member -> member <= 3 ? 900 : USUAL_ROUND_TRIP_MS;
@@ -86,6 +96,7 @@ class PaceMonitorTest {
 
   @Test
   void aLyingThirdCannotHideAShortageOfCpu() {
+    clock.setQueueDelayUs(14_000);
     reportedDelaysMs = member -> member <= 3 ? 0 : 120;
     runFor(2000);
 
