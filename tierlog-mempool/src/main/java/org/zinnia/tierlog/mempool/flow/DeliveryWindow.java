@@ -49,6 +49,7 @@ final class DeliveryWindow {
   private long inFlightCost;
   private long deliveredCost;
   private long deliveredMs;
+ 
 
   private State state = State.OPEN;
 
@@ -95,7 +96,9 @@ final class DeliveryWindow {
     return costPerMs;
   }
 
-  long getInFlightCost() {
+  
+
+ long getInFlightCost() {
     return inFlightCost;
   }
 
@@ -134,16 +137,16 @@ final class DeliveryWindow {
   }
 
   /**
-   * Reports that the batches up to {@code height} have left the stage.
+   * Reports that the batches up to {@code height} have left the stage, and returns the delay of the oldest.
    *
    * @param minCostPerMs the rate does not fall below this
    * @param isBacklogged whether the leader has more bundles than it may propose
    */
-  void onDelivered(long height, double minCostPerMs, boolean isBacklogged, long nowMs) {
+  long onDelivered(long height, double minCostPerMs, boolean isBacklogged, long nowMs) {
     Flight oldest = flights.peekFirst();
     if (oldest == null || oldest.height() > height) {
-      return;
-    }
+ return 0;
+}
     Flight newest = oldest;
     while (!flights.isEmpty() && flights.getFirst().height() <= height) {
       newest = flights.removeFirst();
@@ -151,7 +154,8 @@ final class DeliveryWindow {
       deliveredCost += newest.cost();
     }
     long delayMs = nowMs - oldest.sentMs();
-    recordDelay(delayMs, isBacklogged, nowMs);
+    
+ recordDelay(delayMs, isBacklogged, nowMs);
 
     double sampleMs = Math.max((double) (nowMs - newest.startMs()), minSampleMs);
     double sample = (deliveredCost - newest.startCost()) / sampleMs;
@@ -163,7 +167,8 @@ final class DeliveryWindow {
     costPerMs = Math.max(costPerMs, Math.max(sample, minCostPerMs));
     deliveredMs = nowMs;
     updateState(isLate, isBacklogged, nowMs);
-  }
+ return delayMs;
+}
 
   /**
    * If halving the window has not made batches timely, the cause may be a slow disk or network and

@@ -101,7 +101,8 @@ public final class LoadMeter {
   private long congestionEndMs = Long.MIN_VALUE;
   private long overloadEndMs = Long.MIN_VALUE;
   private long backlogEndMs = Long.MIN_VALUE;
-  private long lastBlockMs;
+  private int outageCount;
+ private long lastBlockMs;
   private long lastTimestampMs;
 
   /** Bundles of one member that one lane has had ordered. */
@@ -178,7 +179,8 @@ public final class LoadMeter {
         isCurrent ? Math.max(clock.getNowMs() - lastBlockMs, timestampGapMs / 2) : timestampGapMs;
     if (lastTimestampMs > 0
         && timestampGapMs > (long) OUTAGE_TARGET_DELAYS * timing.targetDelayMs()) {
-      backlogEndMs = clock.getNowMs() + (long) BACKLOG_TARGET_DELAYS * timing.targetDelayMs();
+      outageCount++;
+ backlogEndMs = clock.getNowMs() + (long) BACKLOG_TARGET_DELAYS * timing.targetDelayMs();
     }
     lastBlockMs = clock.getNowMs();
     lastTimestampMs = timestampMs;
@@ -219,7 +221,12 @@ public final class LoadMeter {
     return clock.applyPace(timing);
   }
 
-  /** Returns how many lanes the load needs. The others are idle spares, which take any bundle. */
+  /** Returns how often the timestamps of the blocks with bundles have shown an outage. */
+ public int getOutageCount() {
+ return outageCount;
+}
+
+ /** Returns how many lanes the load needs. The others are idle spares, which take any bundle. */
   public int getActiveLaneCount() {
     return clock.getNowMs() < backlogEndMs
         ? computeLaneCount(BACKLOG_LANE_FACTOR * peakRate)

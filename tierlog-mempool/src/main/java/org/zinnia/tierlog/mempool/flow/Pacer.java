@@ -39,7 +39,10 @@ public final class Pacer {
   private static final double VOTE_RESERVE_FACTOR = 2;
   private static final double ORDER_RESERVE_FACTOR = 3;
 
-  private static final double SPENT_RESERVE_SHARE = 0.25;
+  /** A certificate that takes this many horizons suspends the vote window's reserve. A fault delays votes less, and validators would depose the leader for more. */
+ private static final double LATE_VOTE_HORIZONS = 1.5;
+
+ private static final double SPENT_RESERVE_SHARE = 0.25;
 
   // A backlog uses up the reserve in this many target delays, and its absence restores it.
   private static final int RESERVE_DRAIN_TARGET_DELAYS = 4;
@@ -104,7 +107,8 @@ public final class Pacer {
 
   private boolean isLogEmpty;
   private long firstProposalMs = Long.MAX_VALUE;
-  private long nextDemandBatchMs = Long.MIN_VALUE;
+  private long voteReserveResumeMs = Long.MIN_VALUE;
+ private long nextDemandBatchMs = Long.MIN_VALUE;
 
   private long backlogUpdatedMs = Long.MAX_VALUE;
   private long throttlingStartMs;
@@ -164,8 +168,8 @@ public final class Pacer {
   }
 
   private long computeBatchLimit(long unorderedCost, boolean isDemanded, long nowMs) {
-    double reserveRate = reserveShare * loadBeforeBacklog;
-    int intervalMs = load.getTiming().laneIntervalMs();
+    double reserveRate = nowMs < voteReserveResumeMs ? 0 : reserveShare * loadBeforeBacklog;
+ int intervalMs = load.getTiming().laneIntervalMs();
 
     long voteWindow = Math.max(roundCost, votes.getWindow(VOTE_RESERVE_FACTOR * reserveRate));
 
@@ -262,7 +266,10 @@ public final class Pacer {
 
   public void onCertified(long height, long nowMs) {
     double minRate = load.getMeanLaneRate() / 2;
-    votes.onDelivered(height, minRate, isThrottling(nowMs), nowMs);
+    long delayMs = votes.onDelivered(height, minRate, isThrottling(nowMs), nowMs);
+ if (delayMs > LATE_VOTE_HORIZONS * load.getTiming().voteWindowMs()) {
+ voteReserveResumeMs = nowMs + (long) RESERVE_DRAIN_TARGET_DELAYS * timing.targetDelayMs();
+ }
   }
 
   /** No lane is held below the mean, or those with short delays would displace the others. */

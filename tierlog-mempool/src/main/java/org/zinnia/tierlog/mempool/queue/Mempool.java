@@ -55,6 +55,7 @@ public final class Mempool {
   private boolean hasReadBranch;
   private boolean isThrottling;
   private long lastBlockMs;
+ private int outageCount;
 
   public Mempool(
       StepClock clock,
@@ -93,6 +94,7 @@ public final class Mempool {
     if (!currentView.equals(view)) {
       view = currentView;
       hasReadBranch = false;
+ outageCount = load.getOutageCount();
       sequences.resetBranch(List.of());
       grants.clear();
       inclusionDeadline.onViewChange();
@@ -122,6 +124,11 @@ public final class Mempool {
       hasReadBranch = true;
       sequences.resetBranch(lane.getChain().getPath(0, parent));
     }
+    if (load.getOutageCount() > outageCount && isThrottling) {
+      // No queue was to blame for the late batches. Only the blocks' timestamps show an outage, since a leader that lags in an overload sees no block for a while either.
+      pacer = createPacer();
+    }
+    outageCount = load.getOutageCount();
     long maxCost = queue.hasReadyBundle() ? getBatchLimit(lane.getChain().getCost(parent)) : 0;
     BatchBody body =
         maxCost > 0
@@ -203,10 +210,9 @@ public final class Mempool {
   private void onOrdered(ProposalRef tip) {
     budget.onOrdered();
     if (clock.getNowMs() - lastBlockMs
-        > (long) LoadMeter.OUTAGE_TARGET_DELAYS * load.getTiming().targetDelayMs()) {
-      // The outage has used up the reserve and made every batch late, although no queue was to
-      // blame.
-      pacer = createPacer();
+        > (long) LoadMeter.OUTAGE_TARGET_DELAYS * load.getTiming().targetDelayMs() ) {
+      // An outage may have used up the reserve, which takeBatch is about to restore.
+      nextOverloadNotice.restart(load.getTiming().targetDelayMs());
     }
     lastBlockMs = clock.getNowMs();
     pacer.onOrdered(tip.height(), clock.getNowMs());
